@@ -79,7 +79,11 @@ fn any_view_server_leads_a_gameplay_server_to_those_near_a_point() {
             let found = near(number, &format!("at_mm={x},{y},{z}&limit=1"));
             found.is_some_and(|it| it[0]["session"] == "2" && it[1].is_null())
         });
-        assert_eq!(near(number, "at_mm=9000000,0,0"), Some(Value::Array(Vec::new())));
+        // That place may have the other view server, which refuses until it has heard every shard.
+        wait_until("it knows that nobody is far away", || {
+            let found = near(number, "at_mm=9000000,0,0");
+            found.inspect(|it| assert_eq!(*it, Value::Array(Vec::new()))).is_some()
+        });
     }
     for query in ["at_mm=1,2", "at_mm=0,0,0&radius_mm=200001", "at_mm=0,0,0&limit=1001", ""] {
         assert_eq!(get(&url(0, query), secret).unwrap().status(), 400, "{query}");
