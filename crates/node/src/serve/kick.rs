@@ -54,6 +54,8 @@ pub(super) fn restore<G: Game>(
 ) -> Result<(), Failure> {
     let session = serving.session_of(&found);
     let (id, has_later_login) = (session.id, session.oldest_token_unix_ms >= unix_ms);
+    // A backup does not say why. If it was for a migration that crashes, no read may run that again.
+    let call = if session.earlier_version().is_some() { Call::Migrate } else { Call::Step };
     if session.barred_before_unix_ms < unix_ms {
         let slot = serving.enter(found).ok_or(Failure::Busy)?;
         match has_later_login {
@@ -66,7 +68,7 @@ pub(super) fn restore<G: Game>(
             id,
             "it was in quarantine when the backup was taken, or its restore found it unfit",
         );
-        quarantine::quarantine(serving, Incident { call: Call::Step, ..incident });
+        quarantine::quarantine(serving, Incident { call, ..incident });
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ impl AdminClient {
 
     /// The same for the states of exported players, by their IDs.
     pub fn try_players(&self, players: &[Player]) -> Result<BTreeMap<String, String>, AdminError> {
-        self.post("/v1/try-players", &players)
+        Ok(self.post_to_one("/v1/try-players", |it| it.json(players))?.json()?)
     }
 
     /// Puts up to 4,096 exported facts back, all together.

@@ -37,7 +37,9 @@ pub fn try_all(
             player.commands = None;
         }
         for page in players.chunks(MAX_BULK) {
-            for (session, why) in client.try_players(page).context("cannot try the players")? {
+            for (session, why) in client.try_players(page).context(
+                "cannot try the players. If one has ended a server, `surefoot quarantine` names it",
+            )? {
                 say(&format!("Player {session} could not play: {why}"))?;
                 unfit.insert(SessionId(session.parse()?));
             }

@@ -55,3 +55,40 @@ fn a_stop_while_the_servers_wait_for_their_facts_leaves_their_disks_sealed() {
     world.studio.serve(|| build.server());
     assert!(world.visit(&build));
 }
+
+/// A new cluster of a version whose migration crashes on every player of the backup `all.jsonl`.
+/// If the old cluster `was_patched` to that version, they are in quarantine there.
+fn with_a_fatal_backup(was_patched: bool) -> (World, Build) {
+    let mut world = World::new();
+    let next = world.build("-DVERSION=2 -DMIGRATION_CRASHES");
+    world.walk(1);
+    if was_patched {
+        world.patch(&next, &["--quarantine"], 0);
+        wait_until("it is quarantined", || world.is_quarantined());
+    }
+    world.cli(&next, "backup all.jsonl", 0);
+    world.studio.crash();
+    for dir in ["store", "coordinator", "data-0", "data-1", "data-2", "data-3"] {
+        std::fs::remove_dir_all(world.studio.path(dir)).unwrap();
+    }
+    world.studio.serve(|| next.server());
+    (world, next)
+}
+
+#[test]
+fn the_check_of_a_restore_tries_no_second_server_after_a_crash() {
+    let (mut world, next) = with_a_fatal_backup(false);
+    let refusal = world.cli(&next, "restore all.jsonl", 1);
+    assert!(refusal.contains("cannot try the players"), "{refusal}");
+    world.wait_for_losses(1);
+    wait_until("it is named", || world.is_quarantined());
+}
+
+#[test]
+fn a_read_does_not_migrate_a_player_who_was_restored_in_quarantine() {
+    let (world, next) = with_a_fatal_backup(true);
+    world.cli(&next, "restore all.jsonl", 0);
+    assert!(world.admin.players(&[PLAYER]).unwrap_err().to_string().contains("409"));
+    let [incident] = world.admin.quarantine().unwrap().try_into().unwrap();
+    assert!(incident.message.contains("backup"), "{incident:?}");
+}

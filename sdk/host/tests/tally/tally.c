@@ -54,6 +54,9 @@ static void position(const void *world, const void *state, int64_t *mm) {
 
 static const char *migrate(const void *world, uint32_t from, uint64_t session, const void *old, void *state) {
     *(State *)state = *(const State *)old;
+#ifdef MIGRATION_CRASHES
+    if (((State *)state)->x) abort();
+#endif
     return MIGRATES ? NULL : "it is too old";
 }
 

@@ -45,9 +45,9 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, with_online: bool) -> Resul
     let running = fleet.record()?.cluster;
     let patched = Cluster { game: game.identity(), ..running.clone() };
     let (mut findings, mut online) = (Findings::default(), BTreeSet::new());
-    let (mut tester, answering) = (Tester::start(game.shared())?, fleet.ask_all().answers);
-    for member in fleet.members().iter().filter(|it| with_online && answering.contains_key(&it.id))
-    {
+    let (mut tester, round) = (Tester::start(game.shared())?, fleet.ask_all());
+    // One that is cut off goes by an old map, and would call its former shards missing.
+    for member in &fleet.members_in(&round, |it| with_online && round.leads(it.server)) {
         let wanted = Subscription {
             local: Some(true),
             state: Some(true),

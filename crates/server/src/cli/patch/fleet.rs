@@ -1,6 +1,6 @@
 //! The cluster as `patch` sees it: the coordinator's map, and what each server says of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,6 +38,7 @@ pub struct Round {
     pub silent: BTreeMap<ServerId, String>,
     /// Of the shards that have a leader and no claim.
     replica_sets: Vec<ReplicaSet>,
+    leaders: BTreeSet<ServerId>,
 }
 
 impl<'a> Fleet<'a> {
@@ -98,7 +99,10 @@ impl<'a> Fleet<'a> {
             let unclaimed = map.placements.values().filter(|(_, it)| it.claim.is_none());
             unclaimed.filter_map(|(_, it)| it.active.clone()).collect()
         });
-        Round { answers, silent, replica_sets }
+        let leaders = self.coordinator.read(|map| {
+            map.placements.keys().filter_map(|it| Some(map.leader(*it)?.worker.server)).collect()
+        });
+        Round { answers, silent, replica_sets, leaders }
     }
 
     /// Whether the game that runs has facts. It fails unless some server then believes the store's.
@@ -150,9 +154,11 @@ impl<'a> Fleet<'a> {
         self.members().into_iter().filter(is_wanted).collect()
     }
 
-    /// A client of all the servers that answer now.
+    /// A client of all the servers that answer now. It begins with leaders, since others may be cut off.
     pub fn client(&self) -> Result<AdminClient> {
-        let up = self.members_in(&self.ask_all(), |_| true);
+        let round = self.ask_all();
+        let mut up = self.members_in(&round, |_| true);
+        up.sort_by_key(|it| !round.leads(it.id));
         let client = self.client_of(up.first().context("no server answers")?)?;
         Ok(client.with_servers(&Vec::from_iter(up.iter().map(|it| it.admin))))
     }
@@ -175,6 +181,11 @@ impl Round {
     /// What the very process that is `peer` has said.
     fn word_of(&self, peer: Peer) -> Option<&Progress> {
         self.answers.get(&peer.worker.server).filter(|it| it.incarnation == peer.incarnation)
+    }
+
+    /// Whether the coordinator has this server lead any shard.
+    pub fn leads(&self, server: ServerId) -> bool {
+        self.leaders.contains(&server)
     }
 
     /// How many shards are led by a process that started after so many patches.

@@ -162,7 +162,10 @@ impl Run<'_> {
         if is_open && !answers.values().all(|it| it.staged.iter().any(is_old)) {
             say("The old build is not staged on every server. To go back, run its `stage` first.")?;
         }
-        let staged = self.fleet.members_in(&round, |it| it.staged.contains(&name));
+        // A server without the coordinator takes no part in the switch, like one that is down.
+        let staged = self
+            .fleet
+            .members_in(&round, |it| it.staged.contains(&name) && it.vouched_record.is_some());
         self.fleet.rehearse(&name, &staged)
     }
 
