@@ -16,7 +16,7 @@ Only the flag `--zone` was checked.
 
 ## Fix
 
-`Config::load` refuses every `SUREFOOT__` variable and every `--set` whose value is empty.
+In `Config::load`, an empty `SUREFOOT__` variable or `--set` never replaces a value. For `zone` and three others it counts as none, and for the rest it is refused. The first fix refused all, which caused [`empty-variable-ends-upgrade`](empty-variable-ends-upgrade.md).
 
 ## Elsewhere
 
@@ -24,8 +24,8 @@ An empty `data` is refused in a file too. The short flags are quoted as JSON, so
 
 ## Tests
 
-`an_empty_variable_or_flag_overrides_nothing`, in `testing/end-to-end/server/mistakes.rs`.
+`an_empty_variable_or_flag_overrides_nothing`, in `testing/end-to-end/server/mistakes.rs`, and `a_server_with_an_empty_zone_starts_and_keeps_that_of_its_file`, in `sdk/host/tests/tally/patches.rs`.
 
 ## Cost
 
-A template must leave a variable out if it has no value for it.
+A template must leave most variables out if it has no value for them.

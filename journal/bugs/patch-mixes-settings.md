@@ -4,7 +4,7 @@ Mended. In a directory where `up` had run, `patch` and `stage` mixed its setting
 
 ## How it showed
 
-A tester, a model, got "give either coordinator.dir or coordinator.etcd". Settings that do not conflict got through: a dry run took the `world` of `up` for the new level of the other cluster.
+A tester, a model, got "give either coordinator.dir or coordinator.etcd". Settings that do not conflict would get through, so that a dry run would take the `world` of `up` for the new level of the other cluster. That is known only by reading, and no run showed it.
 
 ## Cause
 

@@ -24,11 +24,11 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, whose backup has one s
 
 ## Fix
 
-The request goes to one server, as that for facts does. If that server ends, the restore stops, and the quarantine names the player.
+The request goes to one server, as that for facts does. If that server ends, the restore stops. The crash is reported under a hash of the state, and that state is not tried again.
 
 ## Tests
 
-`the_check_of_a_restore_tries_no_second_server_after_a_crash`, in `sdk/host/tests/tally/failures.rs`.
+`the_check_of_a_restore_tries_no_second_server_after_a_crash`, in `sdk/host/tests/tally/failures.rs`. Its first draft wrongly looked for the player's own ID in the quarantine.
 
 ## Cost
 

@@ -114,6 +114,12 @@ impl Hub {
         }
     }
 
+    /// An operator's drain: once the server is empty, it takes no shard even if nobody else can.
+    pub fn drain_for_good(&self) {
+        self.drain();
+        self.workers.iter().for_each(|worker| worker.tell(Control::DrainForGood));
+    }
+
     /// The start of a call to another server's API, if there is such a server.
     pub fn call(
         &self,

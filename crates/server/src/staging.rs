@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_game::{Digest, Game, Identity};
+use surefoot_net::thread::unpin;
 
 use crate::build::RUNNING_PROGRAM;
 use crate::serve::process::start_as;
@@ -125,7 +126,10 @@ impl Staging {
         let mut command = Command::new(dir.join(PROGRAM));
         command.args(std::env::args_os().skip(1)).envs(variables_of(&dir));
         command.env(REHEARSAL_VARIABLE, name).stdin(Stdio::null()).stderr(Stdio::piped());
-        let (mut child, began) = (command.spawn().context("it cannot be run")?, Instant::now());
+        // The child gets its thread's cores, and those of this one leave out the workers'.
+        let starter = std::thread::spawn(move || unpin().and_then(|()| command.spawn()));
+        let started = starter.join().expect("it only starts a process");
+        let (mut child, began) = (started.context("it cannot be run")?, Instant::now());
         let stderr = child.stderr.take().expect("it is piped");
         let reader = std::thread::spawn(|| std::io::read_to_string(stderr));
         while !reader.is_finished() {

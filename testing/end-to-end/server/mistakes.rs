@@ -61,9 +61,9 @@ fn an_empty_variable_or_flag_overrides_nothing() {
         command.args(["--secrets", "/nowhere/e\u{301}"]).args(flags);
         command
     };
-    assert_fails(run(serve(&[]).env("SUREFOOT__ZONE", "")), "`zone` is empty");
+    assert_fails(run(serve(&[]).env("SUREFOOT__NODE__SAVED", "")), "`node.saved` is empty");
     assert_fails(run(serve(&[]).env("SUREFOOT__DATA", " ")), "`data` is empty");
-    assert_fails(run(&mut serve(&["--set", "zone=\"\""])), "`zone` is empty");
+    assert_fails(run(&mut serve(&["--set", "world=\"\""])), "`world` is empty");
     assert_fails(run(&mut serve(&[])), "cannot read /nowhere/e\u{301}");
 }
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """cut-off-server-bars-patch.py BIN_DIR [--control]
 
 One server of four is cut off from the cluster, but not from the operator. Its shards have moved, yet `patch` fails.

@@ -38,7 +38,7 @@ pub fn try_all(
         }
         for page in players.chunks(MAX_BULK) {
             for (session, why) in client.try_players(page).context(
-                "cannot try the players. If one has ended a server, `surefoot quarantine` names it",
+                "cannot try the players. If one has ended a server, the next run names it",
             )? {
                 say(&format!("Player {session} could not play: {why}"))?;
                 unfit.insert(SessionId(session.parse()?));

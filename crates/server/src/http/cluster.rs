@@ -14,7 +14,6 @@ use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 use super::{Answer, Refusal, Shared};
 use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StatusQuery, StoreStatus};
 use crate::hub::Hub;
-use crate::worker::Control;
 
 const ANSWERS_WITHIN: Duration = Duration::from_millis(300);
 /// Gossip has called a silent server down by this long after it failed to answer.
@@ -121,8 +120,7 @@ pub async fn constants(State(hub): Shared) -> Json<Cluster> {
         (status = 404, description = "There is no such server")))]
 pub async fn drain(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode> {
     if ServerId(id) == hub.me.id {
-        hub.drain();
-        hub.workers.iter().for_each(|worker| worker.tell(Control::DrainForGood));
+        hub.drain_for_good();
         return Ok(StatusCode::ACCEPTED);
     }
     let call = hub.call(reqwest::Method::POST, ServerId(id), &format!("/v1/servers/{id}/drain"));

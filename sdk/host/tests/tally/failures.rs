@@ -81,7 +81,9 @@ fn the_check_of_a_restore_tries_no_second_server_after_a_crash() {
     let refusal = world.cli(&next, "restore all.jsonl", 1);
     assert!(refusal.contains("cannot try the players"), "{refusal}");
     world.wait_for_losses(1);
-    wait_until("it is named", || world.is_quarantined());
+    // The report is under a hash of the state, since the player may be sound as it is now.
+    wait_until("it is reported", || world.admin.quarantine().is_ok_and(|all| all.len() == 1));
+    assert_eq!(world.studio.servers_lost(), 1);
 }
 
 #[test]

@@ -84,6 +84,43 @@ fn a_drain_outlasts_a_patch() {
     assert_eq!(format!("{:?}", status.servers[3].loads[0].condition), "Draining");
     let mut replicas = status.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
     assert!(replicas.all(|it| it.server.0 != 3));
+    let drained = world.studio.client_of(3);
+    wait_until("it would take no shard even after a crash", || {
+        drained.status().is_ok_and(|it| it.servers[3].loads[0].is_drained)
+    });
+}
+
+#[test]
+fn a_server_whose_worker_is_pinned_is_patched() {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let last = cores.trim().rsplit([',', '-']).next().unwrap();
+    let mut world = World::new();
+    world.studio.restart(2, || {
+        let mut command = world.first.server();
+        command.env("SUREFOOT__CORES", format!("[{last}]"));
+        command
+    });
+    let restarted = world.studio.client_of(2);
+    wait_until("it is back", || restarted.status().is_ok_and(|it| it.is_protected()));
+    world.patch(&world.build("-DVERSION=2"), &[], 0);
+}
+
+#[test]
+fn a_server_with_an_empty_zone_starts_and_keeps_that_of_its_file() {
+    let mut world = World::new();
+    let file = world.studio.path("server.toml");
+    fs::write(&file, "zone = 'east'").unwrap();
+    world.studio.settings.push("zone=\"\"".into());
+    world.studio.restart(2, || {
+        let mut command = world.first.server();
+        command.env("SUREFOOT_CONFIG", &file).env("SUREFOOT__ZONE", "");
+        command
+    });
+    let restarted = world.studio.client_of(2);
+    wait_until("it is back in its zone", || {
+        restarted.status().is_ok_and(|it| it.servers[2].member.zone == "east")
+    });
 }
 
 #[test]
