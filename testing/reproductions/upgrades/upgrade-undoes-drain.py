@@ -1,4 +1,4 @@
-"""Drains one of four servers of $OLD, the programs of 9f52cbd2, and then upgrades the cluster with `patch`.
+"""Drains one of four servers of $SUREFOOT_OLD_BIN, the programs of 9f52cbd2, and then upgrades the cluster with `patch`.
 
 With --control, the cluster is of this release from the start. It imports the kit of testing/reproductions/upgrades.
 """
@@ -17,9 +17,9 @@ def held(cluster: Cluster) -> int:
 
 
 def check(cluster: Cluster, control: bool) -> None:
-    if "OLD" not in os.environ:
-        raise NotReached("$OLD must name the directory of the earlier programs")
-    first = cluster.binaries if control else Path(os.environ["OLD"])
+    if "SUREFOOT_OLD_BIN" not in os.environ:
+        raise NotReached("$SUREFOOT_OLD_BIN must name the directory of the earlier programs")
+    first = cluster.binaries if control else Path(os.environ["SUREFOOT_OLD_BIN"])
     cluster.open(cluster.build("old", binaries=first), servers=4)
     cluster.cli("drain", DRAINED, binaries=first)
     cluster.patch(cluster.build("new", GAIN=2))
