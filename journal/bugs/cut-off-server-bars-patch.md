@@ -24,7 +24,7 @@ Nothing else was looked at.
 
 ## Fix
 
-The dry run asks only the servers that lead shards by the coordinator's map. The other checks begin with those too, and a server without the coordinator rehearses nothing.
+The dry run asks only the servers that lead shards by the coordinator's map. The other checks begin with those too, and a server that lacks the coordinator and leads no shard rehearses nothing.
 
 ## Tests
 

@@ -22,6 +22,8 @@ A staged, sound release can be patched in (docs/patching.md, P11), and `cores` i
 
 The child is started by a thread of its own, which first calls `unpin`. A thread of tokio's pool would be used again, on the workers' cores.
 
+Our first try let that thread end at once. The child asks for SIGTERM at its parent's death, which is that of the thread, so some rehearsals were ended. The thread now waits for the child.
+
 ## Elsewhere
 
 The running server made the mistake, so a pinned one of `de42fa2b` needs a restart without `cores` before a patch. Those of `9f52cbd2` rehearse nothing.

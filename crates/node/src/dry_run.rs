@@ -1,9 +1,10 @@
 //! Trying a new version of the game on a saved player, as a leader would after the patch.
 
+use surefoot_game::bytemuck::pod_read_unaligned;
 use surefoot_game::{Game, SessionId};
 
 use crate::guard::Guard;
-use crate::incident::Incident;
+use crate::incident::{Call, Incident};
 use crate::map::Cluster;
 use crate::state::session::Session;
 use crate::store::Row;
@@ -39,6 +40,18 @@ impl<G: Game> SavedPlayer<G> {
         if let Some(migrated) = self.0.migrated(game, guard)? {
             return Ok(migrated.commands.iter().filter(|it| it.is_none()).count());
         }
-        self.0.validate(&self.0.state, game, guard).map(|()| 0)
+        let mut state = self.0.state;
+        let mut verdict = self.0.validate(&state, game, guard);
+        // As at a login, a state also passes if its waiting commands mend it.
+        if verdict.is_err() && self.0.has_pending_commands() {
+            for (_, bytes) in self.0.commands().into_iter().flat_map(|it| &it.pending) {
+                let command = pod_read_unaligned(&bytes[..size_of::<G::Command>()]);
+                guard.run_uncharged(self.id(), Call::Migrate, || {
+                    game.command(&mut state, &command)
+                })?;
+            }
+            verdict = self.0.validate(&state, game, guard);
+        }
+        verdict.map(|()| 0)
     }
 }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use surefoot_game::{EventsLayout, Game, SessionId, SurroundingsLayout, bytemuck};
+use surefoot_game::{CommandBytes, EventsLayout, Game, SessionId, SurroundingsLayout, bytemuck};
 
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
 /// Deriving the two serde traits is all that it takes.
@@ -26,6 +26,8 @@ pub(crate) trait Rules: Send + Sync {
     fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String>;
     /// Migrates a state, unless it is of this version, and validates it.
     fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String>;
+    /// Applies a command to a state. Both are of this version.
+    fn apply(&self, state: &mut [u8], command: &CommandBytes) -> Result<(), String>;
     fn events(&self) -> Option<EventsLayout>;
 }
 
@@ -76,6 +78,16 @@ impl<G: Served> Rules for G {
             }
             Ordering::Greater => return Err(format!("it is of version {version} of the game")),
         })
+    }
+
+    fn apply(&self, bytes: &mut [u8], command: &CommandBytes) -> Result<(), String> {
+        let mut state = bytemuck::try_pod_read_unaligned(bytes).or(Err("it has the wrong size"))?;
+        self.command(
+            &mut state,
+            &bytemuck::pod_read_unaligned(&command[..size_of::<G::Command>()]),
+        );
+        bytes.copy_from_slice(bytemuck::bytes_of(&state));
+        Ok(())
     }
 
     fn events(&self) -> Option<EventsLayout> {

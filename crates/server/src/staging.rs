@@ -127,9 +127,16 @@ impl Staging {
         command.args(std::env::args_os().skip(1)).envs(variables_of(&dir));
         command.env(REHEARSAL_VARIABLE, name).stdin(Stdio::null()).stderr(Stdio::piped());
         // The child gets its thread's cores, and those of this one leave out the workers'.
-        let starter = std::thread::spawn(move || unpin().and_then(|()| command.spawn()));
-        let started = starter.join().expect("it only starts a process");
-        let (mut child, began) = (started.context("it cannot be run")?, Instant::now());
+        let run = move || {
+            unpin()?;
+            Self::run_rehearsal(command)
+        };
+        std::thread::spawn(run).join().expect("a panic ends the process")
+    }
+
+    /// The child ends with the thread that has started it, so that thread also waits for it.
+    fn run_rehearsal(mut command: Command) -> Result<()> {
+        let (mut child, began) = (command.spawn().context("it cannot be run")?, Instant::now());
         let stderr = child.stderr.take().expect("it is piped");
         let reader = std::thread::spawn(|| std::io::read_to_string(stderr));
         while !reader.is_finished() {

@@ -21,7 +21,7 @@ use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
 use surefoot_node::map::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::hash_key;
+use crate::api::{PendingCommand, hash_key};
 use crate::rules::Rules;
 use crate::serve::process;
 use crate::worker::disks::Disks;
@@ -204,14 +204,32 @@ impl Calls {
         self.call_for(culprit, Call::Migrate, || self.rules.migrate_fact(from_version, old))
     }
 
-    pub fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String> {
+    /// As at a login, a state of this version also passes if its `pending` commands mend it.
+    pub fn try_state(
+        &self,
+        session: SessionId,
+        version: u32,
+        state: &[u8],
+        pending: &[PendingCommand],
+    ) -> Result<(), String> {
         if !(1..=MAX_STATE_BYTES).contains(&state.len()) {
             return Err(format!("no state has {} bytes", state.len()));
         }
         // The player may be sound as it is now, so a failure is reported under a hash.
         let hash = Digest::of(&[&session.0.to_le_bytes(), &version.to_le_bytes(), state]);
         let culprit = SessionId(u64::from_le_bytes(hash.0));
-        self.call_for(culprit, Call::Migrate, || self.rules.try_state(session, version, state))
+        let judge = |state: &[u8]| {
+            self.call_for(culprit, Call::Migrate, || self.rules.try_state(session, version, state))
+        };
+        let verdict = judge(state);
+        if verdict.is_ok() || pending.is_empty() || version != self.rules.version() {
+            return verdict;
+        }
+        let mut state = state.to_vec();
+        for command in pending {
+            self.call_for(culprit, Call::Migrate, || self.rules.apply(&mut state, &command.hex))?;
+        }
+        judge(&state)
     }
 
     /// For a `culprit` that is no player.

@@ -34,7 +34,6 @@ pub fn try_all(
         });
         for player in &mut players {
             player.game_version.get_or_insert(world.version);
-            player.commands = None;
         }
         for page in players.chunks(MAX_BULK) {
             for (session, why) in client.try_players(page).context(

@@ -79,11 +79,14 @@ pub async fn try_players(
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(players.len())?;
     let alive = players.into_iter().filter(|it| !it.deleted);
-    let states = alive.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state)));
-    let faults =
-        hub.translator.run_each(states.collect::<Answer<_>>()?, |game, (id, version, state)| {
-            Some((id.to_string(), game.try_state(id, version, &state).err()?))
-        });
+    let states = alive.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state, it.commands)));
+    let faults = hub.translator.run_each(
+        states.collect::<Answer<Vec<_>>>()?,
+        |game, (id, version, state, commands)| {
+            let pending = commands.map(|it| it.pending).unwrap_or_default();
+            Some((id.to_string(), game.try_state(id, version, &state, &pending).err()?))
+        },
+    );
     Ok(Json(faults.await.ok_or_else(Refusal::game_is_stuck)?.into_iter().flatten().collect()))
 }
 

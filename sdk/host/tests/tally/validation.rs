@@ -92,3 +92,23 @@ fn a_cluster_that_adopts_a_store_remembers_that_the_game_was_patched() {
     assert_eq!(import(Some(2)).unwrap().saved, 1);
     assert!(!world.visit(&narrow));
 }
+
+#[test]
+fn a_player_whom_a_waiting_teleport_frees_bars_no_patch_and_no_restore() {
+    let world = World::new();
+    let (narrow, narrower) = (world.build(NARROW), world.build("-DLEVEL=99"));
+    world.walk(FAR);
+    world.patch(&narrow, &["--quarantine"], 0);
+    wait_until("it is quarantined", || world.is_quarantined());
+    world.admin.release(PLAYER, Default::default()).unwrap();
+    for (dx, code) in [(-1, 1), (-FAR, 0)] {
+        world.send(dx, Fault::None);
+        wait_until("the store has it", || {
+            world.admin.players(&[PLAYER]).is_ok_and(|it| !it[0].online && !it[0].quarantined)
+        });
+        world.patch(&narrower, &["--dry-run"], code);
+        world.cli(&narrow, &format!("backup {code}.jsonl"), 0);
+        world.cli(&narrow, &format!("restore {code}.jsonl"), code);
+    }
+    assert!(world.visit(&narrow));
+}

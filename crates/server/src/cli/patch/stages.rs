@@ -163,9 +163,9 @@ impl Run<'_> {
             say("The old build is not staged on every server. To go back, run its `stage` first.")?;
         }
         // A server without the coordinator takes no part in the switch, like one that is down.
-        let staged = self
-            .fleet
-            .members_in(&round, |it| it.staged.contains(&name) && it.vouched_record.is_some());
+        let staged = self.fleet.members_in(&round, |it| {
+            it.staged.contains(&name) && (it.vouched_record.is_some() || round.leads(it.server))
+        });
         self.fleet.rehearse(&name, &staged)
     }
 
