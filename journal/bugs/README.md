@@ -136,6 +136,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`patch-undoes-drain`](patch-undoes-drain.md) | Mended |
 | [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
 | [`joined-ca-drops-second`](joined-ca-drops-second.md) | Mended |
+| [`upgrade-undoes-drain`](upgrade-undoes-drain.md) | Open |
 
 ### Security holes
 
@@ -303,6 +304,13 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`middle-clock-loses-time`](middle-clock-loses-time.md) | Mended |
 | [`old-example-quits`](old-example-quits.md) | Mended |
 | [`goodbye-never-ends`](goodbye-never-ends.md) | Mended |
+| [`cut-off-server-bars-patch`](cut-off-server-bars-patch.md) | Mended |
+| [`empty-variable-ends-upgrade`](empty-variable-ends-upgrade.md) | Mended |
+| [`freed-player-fails-again`](freed-player-fails-again.md) | Mended |
+| [`patched-drain-takes-shards`](patched-drain-takes-shards.md) | Mended |
+| [`pinned-cores-bar-patch`](pinned-cores-bar-patch.md) | Mended |
+| [`restore-check-ends-all-servers`](restore-check-ends-all-servers.md) | Mended |
+| [`restored-quarantine-ends-servers`](restored-quarantine-ends-servers.md) | Mended |
 
 ## Found before `9f52cbd2`
 
