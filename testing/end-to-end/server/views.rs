@@ -69,7 +69,8 @@ fn any_view_server_leads_a_gameplay_server_to_those_near_a_point() {
         if let Some(home) = answer.headers().get("location") {
             answer = get(home.to_str().unwrap(), secret).ok()?;
         }
-        serde_json::from_str(&answer.error_for_status().ok()?.text().unwrap()).ok()
+        let text = (answer.status() != 503).then(|| answer.error_for_status().unwrap().text())?;
+        Some(serde_json::from_str(&text.unwrap()).unwrap())
     };
     for number in [0, 1] {
         wait_until("it knows who is there", || {

@@ -43,8 +43,11 @@ pub fn answer<G: Game>(serving: &mut Serving<G>) {
     let due = awaiting_lease
         .extract_if(.., |slot, since| lease.was_renewed_since(*since) && may_tell(*slot));
     for (slot, _) in Vec::from_iter(due) {
-        if serving.local(slot).hot.set_awaits_lease(false) {
-            match serving.local(slot).hot.replied_tick() < serving.session(slot).tick {
+        // The player may have left memory while it waited.
+        if serving.local(slot).hot.set_awaits_lease(false)
+            && let Some(tick) = serving.replica.sessions.get(slot).map(|it| it.tick)
+        {
+            match serving.local(slot).hot.replied_tick() < tick {
                 true => reply_unasked(serving, slot),
                 false => reply(serving, slot),
             }
