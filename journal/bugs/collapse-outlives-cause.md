@@ -72,3 +72,5 @@ A cure makes a silent client's bytes fall below a slowed client's, and lets a fo
 ## Test
 
 [Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.
+
+The attempt is kept in the history as commits `9a428f37` and `cc94a08f`. They also have a fix of [`slow-frames-lose-all`](slow-frames-lose-all.md).

@@ -37,3 +37,8 @@ Each one's page names a test, or a page that does. These leave a gap:
 
 As the reader proposed, `two_servers_are_added…` takes even sessions only if a worker was over 25% busy, which is when balance goes by them. It had failed on crowded cores, with 12 sessions on every server.
 The script of `loan-undoes-half-a-loss` is back, and thaws its server once the acceptance has been answered.
+
+Another reader, a model, found the script as strict. It has not been run on a build without the fix. It found `two_servers_are_added…` unchanged when idle, and looser when busy, since one busy second lets even sessions excuse uneven shards.
+A test of `/v1/near` now waits out that route's new 503, and at that reader's word no other status.
+
+`an_empty_variable_or_flag_overrides_nothing` now expects refusals for `node.saved` and `world`, since an empty zone counts as none. Nobody else has read that change.

@@ -276,6 +276,11 @@ fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_re
     check(Fixed::default(), 12_083_138..12_083_139);
 }
 
+#[test]
+fn a_player_who_leaves_memory_while_it_awaits_the_lease_ends_no_server() {
+    check(Fixed::default(), 52_021_548..52_021_549);
+}
+
 /// See journal/bugs/too-many-paths.md.
 #[test]
 fn a_seed_with_many_ways_to_one_state_is_judged_whole() {
