@@ -117,8 +117,13 @@ impl UdpEndpoint {
         sockopt::socket_recv_buffer_size(&self.socket).unwrap_or(0) / 2
     }
 
-    /// Adds waiting datagrams to those already in the inbox, and returns how many.
-    pub(crate) fn receive_more(&mut self, inbox: &mut Inbox) -> usize {
+    /// Adds waiting datagrams to those already in the inbox, and returns how many. `heard` is told
+    /// of each sender.
+    pub(crate) fn receive_more(
+        &mut self,
+        inbox: &mut Inbox,
+        mut heard: impl FnMut(SocketAddr),
+    ) -> usize {
         let envelopes = match self.receiver.receive(self.socket.as_fd(), inbox.free_slots()) {
             Ok(envelopes) => envelopes,
             Err(error) => {
@@ -134,6 +139,7 @@ impl UdpEndpoint {
         for &envelope in envelopes {
             match envelope {
                 Some(envelope) => {
+                    heard(envelope.from);
                     count += envelope.datagrams();
                     self.counters.received_bytes += envelope.len as u64;
                 }
@@ -176,7 +182,7 @@ impl Endpoint for UdpEndpoint {
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {
         inbox.clear();
-        self.receive_more(inbox)
+        self.receive_more(inbox, |_| {})
     }
 
     fn send(&mut self, to: SocketAddr, bytes: &[u8]) {

@@ -3,7 +3,7 @@
 //! Left alone, the kernel picks the source by its routes. On a host with two addresses that may not
 //! be the one that a peer asked, and the peer's NAT or firewall then drops the answer.
 
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use foldhash::HashMap;
 
@@ -13,6 +13,8 @@ const GENERATION: usize = 1 << 16;
 pub(crate) struct Sources {
     /// For IPv4 and IPv6: the source for every peer that has asked no other address, or none at all.
     usual: [Option<IpAddr>; 2],
+    /// Each becomes the usual one as soon as it proves to be the host's. A floating one may come late.
+    advertised: [Option<IpAddr>; 2],
     /// The address that each other peer last asked.
     recent: HashMap<SocketAddr, IpAddr>,
     older: HashMap<SocketAddr, IpAddr>,
@@ -20,18 +22,23 @@ pub(crate) struct Sources {
 
 impl Sources {
     /// An advertised address may belong to a NAT in front of this host, and is then of no use here.
-    pub fn new(advertised: impl Iterator<Item = IpAddr>) -> Sources {
-        let mut usual = [None; 2];
-        for ip in advertised.filter(|ip| !ip.is_unspecified() && UdpSocket::bind((*ip, 0)).is_ok())
-        {
-            usual[usize::from(ip.is_ipv6())] = Some(ip);
+    pub fn new(addresses: impl Iterator<Item = IpAddr>) -> Sources {
+        let (mut usual, mut advertised) = ([None; 2], [None; 2]);
+        for ip in addresses.filter(|ip| !ip.is_unspecified()) {
+            let family = usize::from(ip.is_ipv6());
+            advertised[family] = Some(ip);
+            usual[family] = is_own(ip).then_some(ip).or(usual[family]);
         }
-        Sources { usual, recent: HashMap::default(), older: HashMap::default() }
+        Sources { usual, advertised, recent: HashMap::default(), older: HashMap::default() }
     }
 
     pub fn note(&mut self, peer: SocketAddr, asked: IpAddr) {
-        if Some(asked) == self.usual[usize::from(peer.is_ipv6())] && self.asked_by(peer).is_none() {
+        let family = usize::from(peer.is_ipv6());
+        if Some(asked) == self.usual[family] && self.asked_by(peer).is_none() {
             return;
+        }
+        if Some(asked) == self.advertised[family] {
+            self.usual[family] = Some(asked);
         }
         if self.recent.len() == GENERATION {
             std::mem::swap(&mut self.recent, &mut self.older);
@@ -46,6 +53,36 @@ impl Sources {
 
     fn asked_by(&self, peer: SocketAddr) -> Option<IpAddr> {
         self.recent.get(&peer).or_else(|| self.older.get(&peer)).copied()
+    }
+}
+
+/// Asks the kernel's routes, and sends nothing. A bind alone shows nothing under `ip_nonlocal_bind`.
+/// IPv4 has no route from a foreign source. IPv6 has, but picks a destination as the source only if
+/// it is the host's own.
+fn is_own(ip: IpAddr) -> bool {
+    let source = if ip.is_ipv4() { ip } else { Ipv6Addr::UNSPECIFIED.into() };
+    let picked = UdpSocket::bind((source, 0)).and_then(|socket| {
+        socket.connect((ip, socket.local_addr()?.port()))?;
+        socket.local_addr()
+    });
+    picked.is_ok_and(|it| it.ip() == ip)
+}
+
+#[test]
+fn an_advertised_address_is_a_source_only_once_it_is_the_hosts_own() {
+    crate::sys::unshare_network().unwrap();
+    let status = std::process::Command::new("ip").args(["link", "set", "lo", "up"]).status();
+    assert!(status.unwrap().success());
+    for (family, own, foreign) in
+        [("ipv4", "127.0.0.2", "192.0.2.1"), ("ipv6", "::1", "2001:db8::1")]
+    {
+        std::fs::write(format!("/proc/sys/net/{family}/ip_nonlocal_bind"), "1").unwrap();
+        let [own, foreign] = [own, foreign].map(|it| it.parse::<IpAddr>().unwrap());
+        assert_eq!(Sources::new([own].into_iter()).towards((own, 1).into()), Some(own));
+        let mut sources = Sources::new([foreign].into_iter());
+        assert_eq!(sources.towards((own, 1).into()), None);
+        sources.note((own, 2).into(), foreign);
+        assert_eq!(sources.towards((own, 1).into()), Some(foreign));
     }
 }
 

@@ -283,3 +283,21 @@ fn what_is_missing_is_named() {
     rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(65534)).unwrap();
     assert!(matches!(attach(PLAYER_INTERFACE, 2), Err(XdpError::NotPermitted(_))));
 }
+
+#[test]
+fn a_peer_that_comes_by_another_link_is_not_answered_on_the_failed_one() {
+    let testbed = testbed();
+    let [mut worker, _other] = start_server(&testbed, 0);
+    route_over_player_link();
+    let client = UdpSocket::bind((HUB_IP, 0)).unwrap();
+    client.set_read_timeout(Some(PATIENCE)).unwrap();
+    for sent_through_kernel in [0, 1] {
+        client.send_to(b"input", worker.local_addr()).unwrap();
+        echo_one(&mut worker);
+        assert_eq!(worker.counters().sent_through_kernel, sent_through_kernel);
+        assert_eq!(client.recv(&mut [0; 16]).unwrap(), 5);
+        let cut =
+            std::process::Command::new("ip").args(["link", "set", "players0", "down"]).status();
+        assert!(cut.unwrap().success());
+    }
+}

@@ -22,7 +22,7 @@ pub struct RelayIo<P, S = RandomState> {
 }
 
 impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
-    /// Binds a free port, on `source` or else on every address of the first seed's family. After
+    /// Binds a free port, on `source` or else on every address of both families. After
     /// a restart the port is another, so replies to the old connection IDs do not even arrive.
     pub fn open(
         now: Time,
@@ -30,17 +30,20 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
         setup: Setup,
         random_seed: [u8; 32],
     ) -> io::Result<Self> {
-        let any = match setup.seeds.first() {
-            Some(seed) if seed.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
         let options = SocketOptions {
             max_datagram_bytes: MAX_BUNDLE_BYTES,
             send_runs_from: Some(LEAST_RUN_BYTES),
             receive_runs: true,
             ..Default::default()
         };
-        let servers = UdpEndpoint::bind((source.unwrap_or(any), 0).into(), options)?;
+        let bind = |ip: IpAddr| UdpEndpoint::bind((ip, 0).into(), options);
+        let servers = match source {
+            Some(source) => bind(source),
+            // A kernel may have no IPv6 at all.
+            None => {
+                bind(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| bind(Ipv4Addr::UNSPECIFIED.into()))
+            }
+        }?;
         let inbox = Inbox::new(MAX_DATAGRAM_BYTES);
         Ok(RelayIo { relay: Relay::new(now, setup, random_seed), servers, inbox })
     }

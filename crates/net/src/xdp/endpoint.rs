@@ -154,7 +154,7 @@ impl Endpoint for XdpEndpoint {
             let turn = self.turn;
             self.turn = if turn == kernels_turn { 0 } else { turn + 1 };
             if turn == kernels_turn {
-                count += self.kernel.receive_more(inbox);
+                count += self.kernel.receive_more(inbox, |peer| self.hops.forget(peer));
             } else {
                 let had_frames_left = self.lanes[turn].collected.len() > 0;
                 count += self.receive_lane(turn, inbox);

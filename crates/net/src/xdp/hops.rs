@@ -3,7 +3,7 @@
 //! This needs no copy of the kernel's routes and neighbours, and follows a router's failover with
 //! the first frame. Forgetting is harmless: the kernel sends to those we do not know.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use foldhash::HashMap;
 
@@ -56,6 +56,14 @@ impl Hops {
     pub(crate) fn learn(&mut self, peer: SocketAddrV4, hop: Hop) {
         if !self.fixed && self.recent.get(peer) != Some(hop) {
             self.insert(peer, hop);
+        }
+    }
+
+    /// The peer has come by way of the kernel, so its last hop may be a link that has failed.
+    pub(crate) fn forget(&mut self, peer: SocketAddr) {
+        if let (SocketAddr::V4(peer), false) = (peer, self.fixed) {
+            self.recent.peers.remove(&Key::of(peer));
+            self.older.peers.remove(&Key::of(peer));
         }
     }
 

@@ -1,16 +1,18 @@
 //! Packets go to the right workers, and the map is followed.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use surefoot_relay::Limits;
+use surefoot_game::Time;
+use surefoot_net::Endpoint;
 use surefoot_relay::counters::Count;
+use surefoot_relay::{Limits, RelayIo, Setup};
 use surefoot_wire::Kind;
 
-use crate::rig::{Rig, SHARDS, endpoint, packet, relay_address};
+use crate::rig::{Rig, SHAPE, SHARDS, endpoint, keys, packet, relay_address};
 
 fn destinations(rig: &mut Rig, player: u32, kind: Kind, shard: u16) -> Vec<SocketAddr> {
     rig.send(player, &packet(kind, shard)).into_iter().map(|(to, _)| to).collect()
@@ -122,4 +124,18 @@ fn a_relay_learns_of_a_failover_though_its_seed_and_every_leader_are_dead() {
     (0..SHARDS).for_each(|shard| rig.place(shard, 3, 1));
     rig.run(Duration::from_millis(200));
     assert!(every_leader_is(&mut rig, |_| 1));
+}
+
+#[test]
+fn a_relay_reaches_servers_of_both_families_whatever_its_first_seed_is() {
+    let servers = ["127.0.0.1:0", "[::1]:0"].map(|it| UdpSocket::bind(it).unwrap());
+    let seeds = Vec::from_iter(servers.iter().map(|it| it.local_addr().unwrap()));
+    let setup = Setup { seeds, keys: keys(), shape: SHAPE, limits: Limits::default() };
+    let mut relay = RelayIo::<u32>::open(Time(0), None, setup, [0; 32]).unwrap();
+    for server in servers {
+        relay.servers.send(server.local_addr().unwrap(), b"bundle");
+        relay.servers.flush();
+        server.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+        assert_eq!(server.recv(&mut [0; 16]).unwrap(), 6);
+    }
 }
