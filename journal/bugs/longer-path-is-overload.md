@@ -1,10 +1,10 @@
 # `longer-path-is-overload`
 
-Open. If the round trip between servers grows by 12 ms and stays so, idle servers take that for overload, and slow their players.
+Mended. If the round trip between servers grows by 12 ms and stays so, idle servers take that for overload, and slow their players.
 
 A tester, a model, found it with real processes. It takes a round trip between servers that grows by 12 ms and stays so.
 
-## How it shows
+## How it showed
 
 Three nearly idle servers are at the top level, 14, after 25 s, and answer 24 to 25% of inputs.
 
@@ -18,14 +18,16 @@ T2.
 
 `RttEstimator` (node/src/link/rtt.rs) takes all above its least round trip for a queue, for 5 to 10 minutes, though slowing down does not shorten it. This is from reading.
 
+## Fix
+
+If every round trip has been over 5 ms above the base for 15 s, and the link has lost too little to ask for copies, the least of them becomes the base. Slowing down would have emptied a queue by then, or it would have overflowed.
+Loss brings the old base back at once, since a full queue has a steady delay too. A true queue that is taken for the path grows as soon as the level falls, and counts again.
+
 ## Elsewhere
 
-By reading, such a worker also refuses logins beyond `least_limit`, and balance stops.
+Admission, balance and the skipping of followers all go by this one estimate.
 
-## Proposed cure
+## Tests and cost
 
-None has been proposed.
-
-## Test
-
-[Its script](../../testing/reproductions/links/longer-path-is-overload.py) is expected to fail.
+The node's `queues::a_path_that_stays_longer_slows_nobody_down_for_good`, and `a_delay_that_lasts_is_the_paths_unless_the_link_loses` in `link/rtt.rs`.
+Players are still slowed for about 17 s after the change. On a longer path that also loses 5% or more, they are slowed for 5 to 10 minutes, as before.

@@ -51,6 +51,11 @@ impl FailureDetector {
         self.rtt
     }
 
+    /// See [`RttEstimator::note_loss`].
+    pub fn note_loss(&mut self) {
+        self.rtt.note_loss();
+    }
+
     /// Starts heartbeats, or keeps them going for a while longer.
     pub fn watch(&mut self, now: Time) {
         if !self.is_watched(now) {

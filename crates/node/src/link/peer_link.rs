@@ -221,6 +221,9 @@ impl PeerLink {
             *body = Reader::new(&[]);
         }
         (self.heard_at, self.their_flags) = (Some(now), preamble.flags);
+        if self.loses_any() {
+            self.detector.note_loss();
+        }
         Ok(if is_cut { None } else { self.detector.hear(now, &preamble) })
     }
 }

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use crate::tuning::{FIRST_TIMEOUT, HEARTBEAT};
+use crate::tuning::{FIRST_TIMEOUT, HEARTBEAT, TARGET_DELAY};
 
 /// A path can change for good, so the least round trip is forgotten after one or two of these.
 const BASE_LIFE: Duration = Duration::from_secs(300);
+/// Slowing down empties a queue in far less than this, or else it overflows. So a delay that lasts for
+/// this long, with no loss, is the path's.
+const LONGEST_QUEUE_LIFE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RttEstimator {
@@ -16,6 +19,10 @@ pub(crate) struct RttEstimator {
     /// The least sample of this period and of the one before. `None` until the first.
     least: Option<[Duration; 2]>,
     period_began: Time,
+    /// Since when every sample has been well above the base with no loss, and the least of those.
+    raised: Option<(Time, Duration)>,
+    /// The round trip of a path that has proved to be longer than it was.
+    longer_path: Duration,
 }
 
 impl RttEstimator {
@@ -24,7 +31,8 @@ impl RttEstimator {
     pub fn measure(&mut self, now: Time, sample: Duration) -> Duration {
         let Some([newer, older]) = &mut self.least else {
             let least = Some([sample; 2]);
-            *self = Self { smoothed: sample, variation: sample / 2, least, period_began: now };
+            (self.smoothed, self.variation) = (sample, sample / 2);
+            (self.least, self.period_began) = (least, now);
             return Duration::ZERO;
         };
         if now - self.period_began > BASE_LIFE {
@@ -33,11 +41,24 @@ impl RttEstimator {
         *newer = sample.min(*newer);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (self.smoothed * 7 + sample) / 8;
-        sample - self.base()
+        self.longer_path = self.longer_path.min(sample);
+        let (since, least) = self.raised.unwrap_or((now, sample));
+        if now - since > LONGEST_QUEUE_LIFE {
+            self.longer_path = least.min(sample);
+        }
+        let queued = sample - self.base();
+        let goes_on = queued > TARGET_DELAY / 2 && now - since <= LONGEST_QUEUE_LIFE;
+        self.raised = goes_on.then_some((since, least.min(sample)));
+        queued
+    }
+
+    /// The link loses datagrams, so a steady delay may be a queue that is full.
+    pub fn note_loss(&mut self) {
+        (self.raised, self.longer_path) = (None, Duration::ZERO);
     }
 
     fn base(&self) -> Duration {
-        self.least.map_or(Duration::ZERO, |[newer, older]| newer.min(older))
+        self.least.map_or(Duration::ZERO, |[newer, older]| newer.min(older)).max(self.longer_path)
     }
 
     pub fn smoothed(&self) -> Duration {
@@ -87,6 +108,17 @@ impl LeastDelay {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_delay_that_lasts_is_the_paths_unless_the_link_loses() {
+        let (mut rtt, ms) = (RttEstimator::default(), Duration::from_millis);
+        rtt.measure(Time(0), ms(1));
+        let queued = Vec::from_iter((1..20).map(|s| rtt.measure(ms(1_000 * s).into(), ms(13))));
+        assert_eq!((queued[12], queued[18]), (ms(12), ms(0)));
+        assert_eq!(rtt.measure(ms(20_000).into(), ms(43)), ms(30));
+        rtt.note_loss();
+        assert_eq!(rtt.measure(ms(21_000).into(), ms(13)), ms(12));
+    }
 
     #[test]
     fn a_long_path_is_no_queue_but_a_growing_one_is() {
