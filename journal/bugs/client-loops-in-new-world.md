@@ -1,10 +1,10 @@
 # `client-loops-in-new-world`
 
-Open. In a new, empty cluster at the same addresses, a client searches until its player has reached its old tick.
+Mended. In a new, empty cluster at the same addresses, a client searches until its player has reached its old tick.
 
 A tester, a model, found it with real processes. It takes an operator's act, a new and empty cluster with the same addresses and secrets. `surefoot up --fresh` makes one, and so does a wipe of a test world.
 
-## How it shows
+## How it showed
 
 Eight players, direct and relayed, are at tick 2,600. The new cluster lets them in, and its API calls them online. Each client stays `Searching`, reports no loss and no refusal, and logs in again every few seconds. Newcomers play at once.
 
@@ -16,18 +16,16 @@ Runs that showed it: 3 of 3, and 0 of 3 when the same cluster is started again.
 
 After a silence the client "logs in again" by itself (`docs/protocol.md`), and a login gets a state within 2 s (T5) or an explicit refusal (T5). No page says that a client must be made anew for a new cluster. `docs/protocol.md` even has a rule for a login that outlasts its cluster.
 
-## Cause
+## Cause, as the code was
 
 `Client::handle_reply` in `crates/client/src/client/replies.rs` drops every state below its confirmed tick as "old or replayed". It does so under a new connection's key too, where no replay is possible. Every new cluster begins in era 0, and the Welcome in `crates/wire/src/join.rs` names no cluster or lineage.
 
-## Elsewhere
+## Fix
 
-Every SDK shares this code. A new player who is already past the old tick would be adopted, with a loss reported only if the fillers happen to contradict it.
+A connection's first state cannot be a replay. If its tick is below the confirmed one, the client reports `ProgressLost`, drops its prediction, and starts again from that state. It is the one case in which the predicted tick falls.
 
-## Proposed cure
+We did not put the lineage into the Welcome, which would change the client protocol. So if the new player has passed the old tick before the old client returns, as by play on another device, that client adopts it and may report no loss. Clients of `9f52cbd2` still search.
 
-Put the lineage that receipts have into the Welcome, and have the client report a loss or end when it changes. Or let each cluster begin in an era of its own, from its date.
+## Test and cost
 
-## Test
-
-[Its script](../../testing/reproductions/paths/client-loops-in-new-world.py) is expected to fail.
+`a_client_reports_its_loss_and_plays_on_in_a_new_empty_cluster`, in `crates/client/tests/playing.rs`. The client makes one more comparison for each state.

@@ -18,8 +18,9 @@ pub enum Event<'a> {
     /// The client adopted a newer saved state, and replayed its later inputs on top.
     /// `corrected` is whether that changed any byte of what it had predicted, outside its surroundings.
     Confirmed { tick: Tick, corrected: bool },
-    /// An operator accepted a loss, or restored a backup or old disks. The state at `resumed` may not
-    /// follow from the one at `confirmed`, or, if this client has had none, from the player's last visit.
+    /// An operator accepted a loss, restored a backup or old disks, or emptied the cluster.
+    /// The state at `resumed` may not follow
+    /// from the one at `confirmed`, or, if this client has had none, from the player's last visit.
     ProgressLost { confirmed: Option<Tick>, resumed: Tick },
     /// The cluster said no. The client tries again by itself after `retry_after`, if given, and
     /// otherwise waits for [`Client::set_token`](crate::Client::set_token).

@@ -4,7 +4,7 @@ use bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::Rejected;
 use surefoot_wire::parts::is_part;
-use surefoot_wire::state::{Form, Reply};
+use surefoot_wire::state::{Form, Newest, Reply};
 
 use crate::connection::Connection;
 use crate::prediction::Prediction;
@@ -30,6 +30,14 @@ impl<G: Game> Client<G> {
             _ => packet,
         };
         let reply = self.open_reply(packet)?;
+        if let Some((confirmed, _)) = self.confirmed().filter(|it| reply.account.tick < it.0)
+            && self.connection.as_ref().is_some_and(|it| it.newest_reply == Newest::default())
+        {
+            // A connection's first state is no replay, so this cluster has never had our player.
+            (self.prediction, self.follows_loss) = (None, false);
+            let resumed = reply.account.tick;
+            on_event(Event::ProgressLost { confirmed: Some(confirmed), resumed });
+        }
         match self.confirmed().is_some_and(|(tick, _)| reply.needs_prediction_from(tick)) {
             true => self.handle_digest(now, reply, on_event),
             false => self.handle_reply(now, &reply, on_event),
