@@ -1,10 +1,10 @@
 # `collapse-outlives-cause`
 
-Open. After 6 s of a severe shortage of network, on links with little to spare, only 1 to 15% of inputs are applied, even once the links suffice.
+Partly mended. After a severe shortage of network, on links with little to spare, play may recover late or not at all if inputs are large, clients are of `9f52cbd2`, or CPU is short too.
 
 A tester, a model, found it with real processes. It takes one short shortage of network, on links with little to spare.
 
-## How it shows
+## How it showed
 
 Three servers with 3,000 players could each receive 80% of their usual bytes. That fell to 25% for 6 s, and went back to 80%. From 8 to 19 s later, 1% of inputs were applied, and in one run 93 of 96 shards were unserved. Play came back only when the limit was lifted. That was 2 runs of 2. At a steady 80%, every input was applied, in 2 of 2.
 
@@ -22,7 +22,7 @@ Three servers with 3,000 players could each receive 80% of their usual bytes. Th
 
 ## Cause
 
-The cause is a loop of feedback. This is what the counters show; no patched build has tested it.
+The cause is a loop of feedback. The tester read this much from the counters.
 
 - The log backs off at each loss (`Progress::note_acked`, node/src/replica/progress.rs). Commits stall, and leaders drop inputs as `uncommitted`: 8,600 a second on one server.
 - Clients then hear nothing, and send more. They probe every replica with their oldest inputs each 100 to 150 ms for ever (`PROBE_EVERY`, client/src/connection.rs). They repeat Joins each 120 to 180 ms, since `resumes.is_some()` never lets them slow down (`Login::poll_transmit`, client/src/login.rs). They sent 20.2 MB/s, against 17.7 in ordinary play and 11.6 in the control. The links took 22.4.
@@ -30,10 +30,48 @@ The cause is a loop of feedback. This is what the counters show; no patched buil
 
 So only the log yields, and it is the only traffic that could end the silence.
 
-## Proposed cure
+Traces showed two more parts of the loop.
 
-A cure makes a silent client's bytes fall below a slowed client's, and lets a follower carry nothing while its link to the leader has a standing queue. It must also hold with `SHARE=1.1`, and within T6's 5 s, though the script allows 8.
+- A silent client that had not been told to slow down, or had a new connection, sent all of its 235 inputs in each packet.
+- A leader took probes for a sign of a cut, and invited those clients to followers. With 200 players, one server changed 135 addresses a second, and carried 1,038 packets. Their replies then crossed the servers' links too.
 
-## Test
+## Fix
 
-[Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.
+Silence adds no traffic: [the guide](../../docs/overload.md#silence-adds-no-traffic) has the four rules. The log's pacing is as it was, so the runs below show that the other traffic was the cause.
+
+Three real servers and their players shared four cores. Each cell is one run, on links at 80%, and has the inputs applied from 8 s after the trigger.
+
+| Players | Trigger | Before | After | Applied in the first seconds, after |
+| --- | --- | --- | --- | --- |
+| 600 | 10% for 6 s | 23% | All | 30, 69, 114% |
+| 600 | The players' packets are lost for 3 s | 29% | All | 29, 27, 45, 77, 113% |
+| 1,900 | 15% for 6 s | 17% | All | 15, 32, 78, 87, 95, 107% |
+| 3,000 | 25% for 6 s | 0% | 23% | |
+
+The first two rows ran before probes were slowed. In the last, the cores were far too few: even before the trigger only 80% were applied.
+
+| The simulator's `--tight-links`, three servers | Fix switched off | On |
+| --- | --- | --- |
+| Skyreach, seeds that failed | 1 of 12, for late protection | 0 of 12 |
+| The game `heavy` | 4 of 4 | 3 of 8 |
+
+Slower probes for every silent client were built and undone. A leader offers a carrier only while complaints come within 200 ms of each other.
+Priority for the log was not tried. It needs a queue that heeds a mark, which is the network's to give.
+
+## Cost
+
+A player who is cut off from a leader with a queue of 100 ms waits 1 s for a carrier, where it waited 40 ms. A slowed client notices a silence up to 0.3 s later.
+
+## What is left
+
+- With large inputs, one seed of eight applied only 63% from 5 s on, and two were not protected within 10 s of the shortage's start.
+- With far too little CPU as well, play stays well below what it was before the trigger. Most bytes are then the servers' own. We suspect snapshots for followers that seemed stuck, and did not trace it.
+- Clients of `9f52cbd2` send as much as they did. Only the leader's rule helps them.
+- The tests of [`eager-clients`](eager-clients.md), [`lossy-and-short`](lossy-and-short.md) and [`all-links-cut`](all-links-cut.md) fail as before.
+- No scenario of the lab has this fault, since a throttle there cannot change its share.
+
+## Tests
+
+The client's `a_client_that_goes_unanswered_soon_sends_less_than_in_play_and_half_if_it_was_slowed`, the node's `queues::behind_a_queue_a_short_silence_gets_no_player_carried_but_a_cut_does`, and the simulator's `play_recovers_from_a_deep_shortage_on_links_with_little_to_spare`.
+
+`play_with_large_inputs_recovers_in_time_on_links_with_little_to_spare`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. So is [the script](../../testing/reproductions/load/collapse-outlives-cause.py), in some runs.
