@@ -311,6 +311,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`pinned-cores-bar-patch`](pinned-cores-bar-patch.md) | Mended |
 | [`restore-check-ends-all-servers`](restore-check-ends-all-servers.md) | Mended |
 | [`restored-quarantine-ends-servers`](restored-quarantine-ends-servers.md) | Mended |
+| [`lease-answers-nobody`](lease-answers-nobody.md) | Mended |
 
 ## Found before `9f52cbd2`
 
