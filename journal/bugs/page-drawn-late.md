@@ -1,31 +1,27 @@
 # `page-drawn-late`
 
-Open. If the machine's date jumps between a page's loading and `new Client`, the player is drawn 310 ms late.
+Mended. If the machine's date jumped between a page's loading and `new Client`, the player was drawn 310 ms late.
 
-A tester, a model, found it with real processes. It takes a step of the player's date between loading the page and `new Client`. A laptop's sleep should do the same where the monotonic clock stops, which was not tried.
+## How it showed
 
-## How it shows
-
-Chromium's date moves on by 60 s in the menu. In every sample of the next 10 s of play, `poses().predicted` is 310 ms behind the prediction, so the controls lag as if nothing were predicted.
-
-Runs that showed it: 3 of 3, and 0 of 2 without the step.
-
-## The promise
-
-B9, and `poses()`: "The poses to draw in this frame. Draw the player at `predicted`" (`index.d.ts`).
+A tester, a model, found it with real processes, in 3 runs of 3. Chromium's date moved on by 60 s in the menu. From then on `poses().predicted` was 310 ms behind the prediction, so the controls lagged as if nothing were predicted.
 
 ## Cause
 
-`sdk/js/src/client.js` and `worker.js` take `performance.timeOrigin + performance.now()` for a shared clock. Each thread's origin is the date at its own start. `Track.at` then always gives the oldest of its 32 poses.
+`sdk/js/src/client.js` and `worker.js` took `performance.timeOrigin + performance.now()` for a shared clock. Each thread's origin is the date at its own start. `Track.at` then always gave the oldest of its 32 poses.
+
+## Fix
+
+The thread dates everything by its own monotonic clock. The page measures the offset to that by the message that came fastest, and reads no date to draw.
 
 ## Elsewhere
 
-By reading: neighbours and figures are half a second later, and a step back ends all interpolation.
+Neighbours and figures are drawn by the same clock, and a step back is mended too. A snapshot's `at` is now by the page's clock, as `index.d.ts` says.
 
-## Proposed cure
+## Tests
 
-Measure the offset between the threads, by their messages.
+`a page draws on time, whatever its date and however late its thread began`, in `web/tests/links.test.js`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/views/page-drawn-late.py) is expected to fail.
+Poses are drawn later by the delay of the fastest message.

@@ -168,3 +168,25 @@ test('a request for a ticket that never ends does not prevent the next', () =>
     for (let second = 0; second < 15; second++, await wait(1000)) worker.onmessage({ data: { snapshot: { needs_ticket: true } } });
     assert.equal(asked, 3);
   }));
+
+test('a page draws on time, whatever its date and however late its thread began', async () => {
+  for (const threadBeganAt of [0, 60_000, -60_000]) {
+    const worker = { postMessage() {} };
+    globalThis.Worker = function () {
+      return worker;
+    };
+    const client = new Client({ ticket: () => ({}) });
+    // The player moves a metre in each millisecond. Every other report waits for a busy page.
+    for (let report = 0; report < 50; report++) {
+      const [at, position_m] = [(now += 10) - threadBeganAt, [now, 0, 0]];
+      const waitedMs = report % 2 ? 0 : 8;
+      now += waitedMs;
+      worker.onmessage({ data: { sentAt: at, snapshot: { at, predicted: {}, confirmed: { position_m }, drawn_m: position_m } } });
+      worker.onmessage({ data: { sentAt: at, neighbours: [[7, { position_m }]], figures: [] } });
+      now -= waitedMs;
+    }
+    assert.equal(client.poses().predicted.position_m[0], now - 16);
+    assert.equal(client.neighbours()[0][1].position_m[0], now - 32);
+    assert.equal(client.latest.at, performance.timeOrigin + now);
+  }
+});

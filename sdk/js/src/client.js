@@ -15,8 +15,6 @@ const RETRY_IN_PLAY_AFTER_MS = 5000;
 /** A request on a dead connection may never end. */
 const TICKET_WITHIN_MS = 10_000;
 
-const sharedNow = () => performance.timeOrigin + performance.now();
-
 /** The thread would read a relative URL from its own script's. */
 const absolute = (url) => (url === undefined ? url : new URL(url, document.baseURI).href);
 
@@ -27,8 +25,8 @@ function extended(tracks, at, poses) {
   return kept;
 }
 
-function drawn(tracks) {
-  const at = sharedNow() - NEIGHBOURS_BEHIND_MS;
+function drawn(tracks, now) {
+  const at = now - NEIGHBOURS_BEHIND_MS;
   return Array.from(tracks, ([id, track]) => [id, track.at(at)]);
 }
 
@@ -38,6 +36,11 @@ export class Client {
   #confirmed = new Track();
   #neighbours = new Map();
   #figures = new Map();
+  /**
+   * How far the page's clock is ahead of the thread's, by the message that came fastest. Their `timeOrigin`s cannot
+   * tell: each is a date, which may have jumped between the two starts.
+   */
+  #aheadMs = Infinity;
   #progressAt = Infinity;
   #ticket;
   #renewAt = 0;
@@ -50,8 +53,9 @@ export class Client {
     const isRunning = new Promise((resolve, reject) => {
       this.#worker.onerror = ({ message = "cannot load the client's thread" }) => reject(new Error(message));
       this.#worker.onmessage = ({ data }) => {
-        if (data.hasStarted) resolve();
-        else if (data.snapshot) this.#take(data.snapshot);
+        if (data.hasStarted) return resolve();
+        this.#aheadMs = Math.min(this.#aheadMs, performance.now() - data.sentAt);
+        if (data.snapshot) this.#take(data.snapshot);
         else this.#see(data);
       };
     });
@@ -88,16 +92,21 @@ export class Client {
   }
 
   poses() {
-    const at = sharedNow() - DRAW_BEHIND_MS;
+    const at = this.#threadNow() - DRAW_BEHIND_MS;
     return { predicted: this.#predicted.at(at), confirmed: this.#confirmed.at(at) };
   }
 
   neighbours() {
-    return drawn(this.#neighbours);
+    return drawn(this.#neighbours, this.#threadNow());
   }
 
   figures() {
-    return drawn(this.#figures);
+    return drawn(this.#figures, this.#threadNow());
+  }
+
+  /** The tracks are dated by this clock. */
+  #threadNow() {
+    return performance.now() - this.#aheadMs;
   }
 
   /** Calls one of the handlers in `worker.js`, once that has joined. */
@@ -105,9 +114,9 @@ export class Client {
     this.started.then(() => this.#worker.postMessage([name, argument]));
   }
 
-  #see({ at, neighbours, figures }) {
-    this.#neighbours = extended(this.#neighbours, at, neighbours);
-    this.#figures = extended(this.#figures, at, figures);
+  #see({ sentAt, neighbours, figures }) {
+    this.#neighbours = extended(this.#neighbours, sentAt, neighbours);
+    this.#figures = extended(this.#figures, sentAt, figures);
   }
 
   #take(snapshot) {
@@ -118,6 +127,7 @@ export class Client {
       this.longestPauseMs = Math.max(this.longestPauseMs, at - this.#progressAt);
       if (confirmed.tick !== this.latest.confirmed?.tick) this.#progressAt = at;
     }
+    snapshot.at = performance.timeOrigin + (at + this.#aheadMs);
     this.latest = snapshot;
     if (snapshot.needs_ticket && performance.now() >= this.#renewAt) this.#renew();
     this.onsnapshot?.(snapshot);
