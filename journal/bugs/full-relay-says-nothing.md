@@ -1,31 +1,32 @@
 # `full-relay-says-nothing`
 
-Open. A login through a relay at its `--max-players` gets neither a state nor a refusal.
+Mended. A login through a relay at its `--max-players` got neither a state nor a refusal.
 
-A tester, a model, found it with real processes. It takes plain use, with a relay at its `--max-players`.
+## How it showed
 
-## How it shows
-
-The only relay is full. One more player logs in, and after 15 s is still `JOINING`, with no reason. Its server has let it in, and the API calls it online. In one further run, a player who was already on the full relay changed its port, and then waited 11 s. The default limit is far beyond what a thread carries, so this needs an operator who has lowered it.
-
-Runs that showed it: 3 of 3, and 0 of 3 with room for one more.
-
-## The promise
-
-T5: while there is room, logins get a state. "Beyond that they get an explicit refusal" (`docs/promises.md`).
+A tester, a model, found it with real processes, in 3 runs of 3. The only relay was full, and one more player was still `JOINING` after 15 s, with no reason, against T5. Its server had let it in, and the API called it online.
+A player who was already on the full relay changed its port, and then waited 11 s.
 
 ## Cause
 
-`ConnectionTable::redeem` in `crates/relay/src/connection_ids.rs` passes the whole handshake, and applies the limit only to States, which it drops. A player's old address keeps its place for 10 s.
+`ConnectionTable::redeem` passed the whole handshake, and applied the limit only to States. A player's old address kept its place for 10 s.
+
+## Fix
+
+A full relay answers a stranger's Join with a StatelessReject of reason 1, which every client knows, and does not pass it on. Logins that overlap for the last place lose their States, log in again after a second, and are then refused.
+
+A full relay also forgets an address that has been silent both ways for half a second. A player who has moved is already being sent States, so it takes that place before a login could.
+Room beyond the limit would do the same, but the limit would no longer be one. A player that waits through a failover goes on sending, and keeps its place.
 
 ## Elsewhere
 
-By reading, a full gateway is as silent to the page: `Link` swallows its refusal.
+A full gateway was as silent, since a browser does not tell a page why a connection failed. `/certificate` now says `full`, a link asks for that after each failure, and the page's loop then answers its own Joins with the same refusal.
 
-## Proposed cure
+## Tests
 
-Have a full relay answer a stranger's Join with a StatelessReject of reason 1, which needs no key. Keep a little room beyond the limit for players who have moved.
+In `crates/relay/tests/relay/strangers.rs`, `a_full_relay_refuses_a_strangers_login_and_passes_a_players` and `a_player_who_moves_on_a_full_relay_soon_gets_its_own_place_and_nobody_elses`.
+For gateways, `a_page_can_learn_that_either_limit_leaves_no_room_for_it`, and `a login at a full gateway is refused` in `web/tests/links.test.js`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/full-relay-says-nothing.py) is expected to fail.
+A player who moves on a full relay pauses for up to 0.75 s. A full relay looks at its table four times a second, in place of once.

@@ -13,7 +13,7 @@ const timers = new Set();
 
 /** A network that drops UDP, where WebTransport hangs until it is closed. */
 Object.assign(globalThis, {
-  fetch: async () => ({ json: async () => ({}) }),
+  fetch: async (url) => ({ json: async () => ({ full: url?.host === 'full' }) }),
   WebTransport: class {
     closed = new Promise(() => {});
     ready = new Promise((_, reject) => (this.close = reject));
@@ -23,7 +23,8 @@ Object.assign(globalThis, {
     constructor(url) {
       this.url = url;
       sockets.push(this);
-      if (!url.includes('hangs')) queueMicrotask(() => this.onopen());
+      if (url.includes('full')) queueMicrotask(() => this.close());
+      else if (!url.includes('hangs')) queueMicrotask(() => this.onopen());
     }
     send() {
       this.isUsed = true;
@@ -115,6 +116,20 @@ test('a page that is sent to a view server which it has no URL for asks for a ti
     const [slow, made] = [openTo('moved').at(-1), madeTo('moved').length];
     for (let second = 0; second < 5; second++, await wait(1000)) slow.onmessage({ data: [] });
     assert.equal(madeTo('moved').length, made);
+  }));
+
+test('a login at a full gateway is refused', () =>
+  withClock(async () => {
+    const [join, heard] = [Uint8Array.of(1, 6, 0, 11, 12, 13, 14, 15, 16, 17, 18, 99), []];
+    let isDue = false;
+    const call = ({ play: [, name] = [] }, bytes) => {
+      if (name?.receive) heard.push([...bytes]);
+      return name === 'transmit' ? { value: (isDue = !isDue) && 'relay:1', bytes: join } : { value: null };
+    };
+    mock.method(Module, 'from', async () => ({ call }));
+    await onmessage({ data: ['join', { ticket: { relays: { 'relay:1': 'http://full/' } }, transport: 'websocket' }] });
+    await wait(100);
+    assert.deepEqual(heard[0], [5, 11, 12, 13, 14, 15, 16, 17, 18, 1]);
   }));
 
 async function keepSending(link, ms, afterEach = () => {}) {

@@ -20,4 +20,9 @@ impl<const BURST_MS: u64> RateLimiter<BURST_MS> {
         }
         allowed
     }
+
+    /// For how long it has had nothing to pay for.
+    pub fn idle_for(&self, now: Time) -> Duration {
+        now - self.spent_until
+    }
 }

@@ -32,6 +32,10 @@ impl Quota {
         })
     }
 
+    pub fn is_spent(&self, address: IpAddr) -> bool {
+        self.held().get(&surefoot_http::machine_of(address)).map_or(0, |it| *it) >= self.limit
+    }
+
     fn held(&self) -> MutexGuard<'_, HashMap<IpAddr, u32>> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner)
     }

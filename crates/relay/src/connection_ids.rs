@@ -21,6 +21,10 @@ type RateLimiter = surefoot_game::RateLimiter<250>;
 /// A connection ID lasts this long after its last state. A server closes a silent session sooner.
 const CONNECTION_ID_LIFE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// A full relay keeps no place for an address that has neither sent nor had a state for this long.
+/// Its player may have moved, and be waiting for that very place.
+const SILENCE_WHEN_FULL: Duration = Duration::from_millis(500);
+const SWEEP_WHEN_FULL_EVERY: Duration = Duration::from_millis(250);
 /// An encrypted answer shows that a stranger has a credential. This many of its packets then pass
 /// outside the shared rate limit, so that a flood cannot stall a handshake half-way.
 const PASSES_PER_ANSWER: u8 = 32;
@@ -154,6 +158,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         packet: &[u8],
         counters: &mut Counters,
     ) -> Result<P, Dropped> {
+        let is_full = self.is_full();
         let holder = self.holders.get_mut(connection_id).ok_or(Dropped::UnknownConnectionId)?;
         match (&mut holder.standing, Kind::of(packet)?) {
             (Standing::Player, Kind::State) => holder.renewed_at = now,
@@ -162,9 +167,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             (Standing::Stranger { was_answered: false, .. }, Kind::State) => {
                 return Err(Dropped::Unsolicited);
             }
-            (_, Kind::State) if self.players >= self.limits.players as usize => {
-                return Err(Dropped::Full);
-            }
+            (_, Kind::State) if is_full => return Err(Dropped::Full),
             (_, Kind::State) => {
                 (holder.standing, holder.renewed_at) = (Standing::Player, now);
                 self.players += 1;
@@ -183,14 +186,20 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
 
     /// Withdraws the connection IDs that have run out.
     pub fn sweep(&mut self, now: Time) {
-        if now - self.swept_at < SWEEP_EVERY {
+        let is_full = self.is_full();
+        if now - self.swept_at < if is_full { SWEEP_WHEN_FULL_EVERY } else { SWEEP_EVERY } {
             return;
         }
         self.swept_at = now;
-        for holder in self.holders.extract_if(|it| now.is_past(it.renewed_at, CONNECTION_ID_LIFE)) {
+        for holder in self.holders.extract_if(|it| it.has_run_out(now, is_full)) {
             self.by_address.remove(&holder.address);
             self.players -= usize::from(holder.is_player());
         }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.players >= self.limits.players as usize
     }
 
     /// How many players hold a connection ID, and how many strangers.
@@ -202,5 +211,11 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
 impl<P> Holder<P> {
     fn is_player(&self) -> bool {
         matches!(self.standing, Standing::Player)
+    }
+
+    fn has_run_out(&self, now: Time, is_full: bool) -> bool {
+        let may_have_moved = self.is_player() && self.rate_limiter.idle_for(now) > SILENCE_WHEN_FULL;
+        let life = if is_full && may_have_moved { SILENCE_WHEN_FULL } else { CONNECTION_ID_LIFE };
+        now.is_past(self.renewed_at, life)
     }
 }

@@ -39,7 +39,7 @@ pub enum Dropped {
     UnknownConnectionId,
     /// It is for a stranger, and is more than that address has sent or been asked.
     Unsolicited,
-    /// It would admit one player too many.
+    /// It would admit one player too many. A Join is answered with a refusal.
     Full,
     /// The relay is overloaded, and it had waited too long.
     Overloaded,

@@ -54,10 +54,11 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
         self.relay.handle_player(now, from, packet, |to, bundle| self.servers.send(to, bundle));
     }
 
-    /// Reads a batch of bundles, and hands each packet in them to `to_player`.
+    /// Reads a batch of bundles, and hands each packet in them to `to_player`, after the relay's own refusals.
     /// Returns how many bundles, or runs of them, there were: after [`surefoot_net::BATCH`], more may be waiting.
     #[inline]
     pub fn receive(&mut self, now: Time, mut to_player: impl FnMut(P, &mut [u8])) -> usize {
+        self.relay.send_refusals(&mut to_player);
         self.servers.receive(&mut self.inbox);
         for bundle in self.inbox.iter_mut() {
             self.relay.handle_server(now, bundle.from, bundle.bytes, &mut to_player);

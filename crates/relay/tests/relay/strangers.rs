@@ -9,6 +9,7 @@ use proptest::sample::select;
 use surefoot_relay::Limits;
 use surefoot_relay::counters::Dropped;
 use surefoot_wire::Kind;
+use surefoot_wire::join::{Refusal, Request, StatelessReject};
 
 use crate::rig::{Rig, packet, relay};
 
@@ -71,6 +72,33 @@ fn a_full_relay_has_room_again_once_states_stop_whatever_is_sent() {
     }
     assert_eq!((rig.relay.counters().players, rig.reply(first, Kind::State, 100)), (0, None));
     rig.admit(20);
+}
+
+#[test]
+fn a_full_relay_refuses_a_strangers_login_and_passes_a_players() {
+    let (mut rig, join) = (Rig::new(SMALL), packet(Kind::Join, 0));
+    (0..20).for_each(|player| _ = rig.admit(player));
+    assert_eq!([20, 0].map(|from| rig.send(from, &join).len()), [0, 1]);
+    let mut refusals = Vec::new();
+    rig.relay.send_refusals(|to, it| refusals.push((to, StatelessReject::read(it).unwrap())));
+    let attempt = Request::read(&join).unwrap().echo.attempt;
+    assert_eq!(refusals, [(20, StatelessReject { attempt, why: Refusal::Full })]);
+}
+
+/// No state comes for the others either, as in a failover.
+#[test]
+fn a_player_who_moves_on_a_full_relay_soon_gets_its_own_place_and_nobody_elses() {
+    let mut rig = Rig::new(SMALL);
+    let before = Vec::from_iter((0..20).map(|player| rig.admit(player)));
+    let moved = rig.input(20).unwrap();
+    rig.reply(moved, Kind::PathChallenge, 27);
+    for _ in 0..20 {
+        (1..=20).for_each(|player| _ = rig.input(player));
+        rig.run(4 * TICK);
+    }
+    assert_eq!(rig.reply(moved, Kind::State, 100), Some(20));
+    assert!((1..20).all(|it| rig.reply(before[it], Kind::State, 100) == Some(it as u32)));
+    assert_eq!(rig.relay.counters().players, 20);
 }
 
 #[test]
