@@ -23,6 +23,10 @@ pub trait Endpoint: Send {
     /// Like [`send`](Self::send), from another of this host's addresses and the same port.
     fn send_from(&mut self, from: IpAddr, to: SocketAddr, bytes: &[u8]);
 
+    /// Makes [`send`](Self::send) use a datagram's [`other_address`](crate::Datagram::other_address)
+    /// for its sender. Call it only if that datagram proves who sent it.
+    fn answer_from(&mut self, from: IpAddr, peer: SocketAddr);
+
     /// Hands everything queued to the kernel.
     fn flush(&mut self);
 

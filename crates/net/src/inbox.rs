@@ -15,6 +15,9 @@ pub struct Datagram<'a> {
     pub from: SocketAddr,
     /// Which of our addresses it was sent to, if the endpoint was set up to tell.
     pub to: Option<IpAddr>,
+    /// The address that it was sent to, if [`send`](crate::Endpoint::send) would answer from another.
+    /// See [`answer_from`](crate::Endpoint::answer_from).
+    pub other_address: Option<IpAddr>,
     /// The UDP payload, mutable so that it can be decrypted in place.
     pub bytes: &'a mut [u8],
 }
@@ -24,6 +27,7 @@ pub struct Datagram<'a> {
 pub(crate) struct Envelope {
     pub from: SocketAddr,
     pub to: Option<IpAddr>,
+    pub other_address: Option<IpAddr>,
     pub len: usize,
     /// Less than `len` if it is a run of datagrams, of which all but the last have this length.
     pub segment_bytes: usize,
@@ -77,13 +81,13 @@ impl Inbox {
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Datagram<'_>> {
         let slots = self.arena.chunks_exact_mut(self.stride).zip(&self.envelopes);
         slots.filter_map(|(slot, envelope)| Some((slot, (*envelope)?))).flat_map(
-            |(slot, Envelope { from, to, len, segment_bytes })| {
+            |(slot, Envelope { from, to, other_address, len, segment_bytes })| {
                 let mut left = Some(&mut slot[..len]);
                 std::iter::from_fn(move || {
                     let run = left.take()?;
                     let (bytes, rest) = run.split_at_mut(segment_bytes.min(run.len()));
                     left = Some(rest).filter(|rest| !rest.is_empty());
-                    Some(Datagram { from, to, bytes })
+                    Some(Datagram { from, to, other_address, bytes })
                 })
             },
         )

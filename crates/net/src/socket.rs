@@ -101,8 +101,8 @@ impl UdpEndpoint {
         })
     }
 
-    /// Makes a wildcard socket answer each peer from the address that the peer asked, and speak
-    /// first from one of those that are `advertised`. A socket with one address is left as it is.
+    /// Makes a wildcard socket speak from one of the addresses that are `advertised`, or else from the
+    /// first that each peer asks, until [`Endpoint::answer_from`]. A socket with one address is left as it is.
     pub fn serve_at(&mut self, advertised: &[SocketAddr]) -> io::Result<()> {
         if self.local_addr.ip().is_unspecified() {
             sys::report_destination(self.socket.as_fd(), self.local_addr.is_ipv6())?;
@@ -131,14 +131,13 @@ impl UdpEndpoint {
                 return 0;
             }
         };
-        if let Some(sources) = &mut self.sources {
-            let asked = envelopes.iter().flatten().filter_map(|it| Some((it.from, it.to?)));
-            asked.for_each(|(peer, asked)| sources.note(peer, asked));
-        }
         let mut count = 0;
-        for &envelope in envelopes {
-            match envelope {
+        for &(mut envelope) in envelopes {
+            match &mut envelope {
                 Some(envelope) => {
+                    if let (Some(sources), Some(asked)) = (&mut self.sources, envelope.to) {
+                        envelope.other_address = sources.note(envelope.from, asked);
+                    }
                     heard(envelope.from);
                     count += envelope.datagrams();
                     self.counters.received_bytes += envelope.len as u64;
@@ -191,6 +190,10 @@ impl Endpoint for UdpEndpoint {
 
     fn send_from(&mut self, from: IpAddr, to: SocketAddr, bytes: &[u8]) {
         self.queue(Some(from), to, bytes);
+    }
+
+    fn answer_from(&mut self, from: IpAddr, peer: SocketAddr) {
+        self.sources.iter_mut().for_each(|it| it.set(peer, from));
     }
 
     fn flush(&mut self) {

@@ -2,6 +2,9 @@
 //!
 //! Left alone, the kernel picks the source by its routes. On a host with two addresses that may not
 //! be the one that a peer asked, and the peer's NAT or firewall then drops the answer.
+//!
+//! Anyone can forge a peer's address. So no datagram changes a source: only the caller does, once it
+//! has checked one.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 
@@ -15,7 +18,7 @@ pub(crate) struct Sources {
     usual: [Option<IpAddr>; 2],
     /// Each becomes the usual one as soon as it proves to be the host's. A floating one may come late.
     advertised: [Option<IpAddr>; 2],
-    /// The address that each other peer last asked.
+    /// The source for each other peer.
     recent: HashMap<SocketAddr, IpAddr>,
     older: HashMap<SocketAddr, IpAddr>,
 }
@@ -32,19 +35,26 @@ impl Sources {
         Sources { usual, advertised, recent: HashMap::default(), older: HashMap::default() }
     }
 
-    pub fn note(&mut self, peer: SocketAddr, asked: IpAddr) {
+    /// Returns `asked` if the peer has another source. One that has none at all gets this.
+    pub fn note(&mut self, peer: SocketAddr, asked: IpAddr) -> Option<IpAddr> {
         let family = usize::from(peer.is_ipv6());
-        if Some(asked) == self.usual[family] && self.asked_by(peer).is_none() {
-            return;
-        }
         if Some(asked) == self.advertised[family] {
             self.usual[family] = Some(asked);
         }
+        let known = self.asked_by(peer);
+        let source = known.or(self.usual[family]).unwrap_or(asked);
+        if known.is_some() || self.usual[family].is_none() {
+            self.set(peer, source);
+        }
+        (source != asked).then_some(asked)
+    }
+
+    pub fn set(&mut self, peer: SocketAddr, source: IpAddr) {
         if self.recent.len() == GENERATION {
             std::mem::swap(&mut self.recent, &mut self.older);
             self.recent.clear();
         }
-        self.recent.insert(peer, asked);
+        self.recent.insert(peer, source);
     }
 
     pub fn towards(&self, peer: SocketAddr) -> Option<IpAddr> {

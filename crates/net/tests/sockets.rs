@@ -157,7 +157,14 @@ fn a_wildcard_socket_answers_from_the_address_that_was_asked_and_else_from_the_a
                 client.send(at(host), b"ping");
                 client.flush();
             }
-            assert_eq!(drain(&mut server, Inbox::default()).len(), 2);
+            let (mut inbox, mut count) = (Inbox::default(), 0);
+            while wait_readable(&[&server], Duration::from_millis(100)) {
+                count += server.receive(&mut inbox);
+                for it in inbox.iter_mut() {
+                    it.other_address.into_iter().for_each(|ip| server.answer_from(ip, it.from));
+                }
+            }
+            assert_eq!(count, 2);
             for (client, host) in clients.iter_mut().zip([asked[0], asked[1], 9]) {
                 server.send(client.local_addr(), b"pong");
                 server.flush();

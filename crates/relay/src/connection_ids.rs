@@ -214,7 +214,8 @@ impl<P> Holder<P> {
     }
 
     fn has_run_out(&self, now: Time, is_full: bool) -> bool {
-        let may_have_moved = self.is_player() && self.rate_limiter.idle_for(now) > SILENCE_WHEN_FULL;
+        let may_have_moved =
+            self.is_player() && self.rate_limiter.idle_for(now) > SILENCE_WHEN_FULL;
         let life = if is_full && may_have_moved { SILENCE_WHEN_FULL } else { CONNECTION_ID_LIFE };
         now.is_past(self.renewed_at, life)
     }

@@ -24,6 +24,7 @@ const IPV4: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const IPV6: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
 /// The kernel would answer [`IPV4`] from that same address, and never from this one.
 const SECOND_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 99);
+const THIRD_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 98);
 
 /// A player with one address, behind a firewall that lets in only those to whom it has sent.
 struct Home {
@@ -31,7 +32,12 @@ struct Home {
     asked: BTreeSet<SocketAddr>,
     /// Everyone who has sent to it, whether or not the firewall let that in.
     senders: BTreeSet<SocketAddr>,
+    /// How many states and views came from an address to which it had not sent.
+    stopped_by_firewall: u32,
     unreachable: Option<SocketAddr>,
+    /// Whether its router turns [`SECOND_ADDRESS`] into [`THIRD_ADDRESS`], and back.
+    asks_third_address: bool,
+    token: Token,
     client: Client<Skyreach>,
     watcher: Watcher,
     started: Instant,
@@ -53,7 +59,10 @@ impl Home {
             socket,
             asked: BTreeSet::new(),
             senders: BTreeSet::new(),
+            stopped_by_firewall: 0,
             unreachable: None,
+            asks_third_address: false,
+            token: token.clone(),
             client: Client::new(Time(0), &Loaded::new(token.world_seed), token, seed),
             watcher: Watcher::new(vec![view.unwrap()], seed),
             started: Instant::now(),
@@ -64,13 +73,19 @@ impl Home {
 
     fn frame(&mut self) {
         let (now, mut buffer) = (self.started.elapsed().into(), [0; 1_500]);
-        while let Ok((size, from)) = self.socket.recv_from(&mut buffer) {
+        while let Ok((size, mut from)) = self.socket.recv_from(&mut buffer) {
             self.senders.insert(from);
-            let packet = &mut buffer[..size];
-            if self.asked.contains(&from) && Kind::of(packet).is_err() {
+            let (packet, is_asked) = (&mut buffer[..size], self.asked.contains(&from));
+            if from.ip() == THIRD_ADDRESS && !is_asked {
+                let is_play = matches!(Kind::of(packet), Ok(Kind::State) | Err(_));
+                self.stopped_by_firewall += u32::from(is_play);
+            } else if from.ip() == THIRD_ADDRESS {
+                from.set_ip(SECOND_ADDRESS.into());
+            }
+            if is_asked && Kind::of(packet).is_err() {
                 let view = self.watcher.handle_datagram(now, from, packet);
                 self.progress[1] += u32::from(matches!(view, Ok(Some(_))));
-            } else if self.asked.contains(&from) {
+            } else if is_asked {
                 let note = |event: Event| {
                     self.logins += u32::from(matches!(event, Event::Joined));
                     self.progress[0] += u32::from(matches!(event, Event::Confirmed { .. }));
@@ -82,10 +97,13 @@ impl Home {
             self.client.push_input(now, Input::facing(90.0, 0.0));
         }
         let mut out = Vec::new();
-        while let Some(to) = (self.client.poll_transmit(now, &mut out))
+        while let Some(mut to) = (self.client.poll_transmit(now, &mut out))
             .or_else(|| self.watcher.poll_transmit(now, &self.client.view_pass()?, &mut out))
         {
             let packet = std::mem::take(&mut out);
+            if self.asks_third_address {
+                to.set_ip(THIRD_ADDRESS.into());
+            }
             if Some(to) != self.unreachable {
                 self.asked.insert(to);
                 self.socket.send_to(&packet, to).ok();
@@ -109,8 +127,8 @@ fn wildcard(any: IpAddr) -> Listen {
     Listen { bind, advertise: Some((SECOND_ADDRESS, bind.port()).into()), advertise_ipv6 }
 }
 
-/// Four servers, a relay and two view servers, all bound to `any`, through a cut and a crash.
-fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
+/// Four servers, a relay and two view servers, all bound to `any`, and the players of them.
+fn start_to_play(any: IpAddr, players: &[IpAddr]) -> (Rig, Vec<Running>, Vec<Home>) {
     let (mut rig, relay) = (Rig::new(4), wildcard(any));
     for config in &mut rig.configs {
         (config.workers, config.players, config.relays) =
@@ -123,8 +141,8 @@ fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
         Running(rig.command(&Vec::from_iter(words.split(' '))).spawn().unwrap())
     };
     let seed = rig.configs[0].players.advertised();
-    let _relay = start(0, format!("relay --servers={seed} --players={}", relay.bind));
-    let _views = [1, 2].map(|number| {
+    let relay = start(0, format!("relay --servers={seed} --players={}", relay.bind));
+    let views = [1, 2].map(|number| {
         let at = wildcard(any);
         let ipv6 = at.advertise_ipv6.map_or(String::new(), |it| format!(" --advertise-ipv6={it}"));
         start(number, format!("view --players={} --advertise={}{ipv6}", at.bind, at.advertised()))
@@ -136,6 +154,11 @@ fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
     let ips = (0..24).zip(players.iter().cycle());
     let mut homes = Vec::from_iter(ips.map(|(id, ip)| Home::new(&rig, id, *ip, id >= 16)));
     all_play_and_see(&mut homes);
+    (rig, views.into_iter().chain([relay]).collect(), homes)
+}
+
+fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
+    let (mut rig, _others, mut homes) = start_to_play(any, players);
     // A follower must carry these two, one of each family.
     for home in &mut homes[..2] {
         home.unreachable = home.client.endpoint();
@@ -156,6 +179,44 @@ fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
 #[test]
 fn servers_relays_and_view_servers_on_a_wildcard_speak_from_the_advertised_address() {
     play_through_a_crash(Ipv4Addr::UNSPECIFIED.into(), &[IPV4]);
+}
+
+/// Each forgery is junk, or a Join with the forger's own token. It has its victim's very address.
+#[test]
+fn forged_packets_to_another_address_of_a_wildcard_draw_no_state_and_no_view_there() {
+    let (rig, _others, mut homes) = start_to_play(Ipv4Addr::UNSPECIFIED.into(), &[IPV4]);
+    let (mut forger, mut join) = (Home::new(&rig, 99, IPV4, false), Vec::new());
+    forger.client.poll_transmit(Time(0), &mut join).unwrap();
+    homes.iter_mut().for_each(|home| home.progress = [0; 2]);
+    wait_until("all get states and views", || {
+        for home in &mut homes {
+            home.frame();
+            for port in home.asked.iter().map(SocketAddr::port) {
+                for forgery in [&[0][..], &join] {
+                    home.socket.send_to(forgery, (THIRD_ADDRESS, port)).unwrap();
+                }
+            }
+            assert_eq!(home.stopped_by_firewall, 0);
+        }
+        homes.iter().all(|home| home.progress[0] > 30 && home.progress[1] > 5)
+    });
+}
+
+#[test]
+fn players_who_turn_to_another_address_of_a_wildcard_are_answered_from_there() {
+    let (_rig, _others, mut homes) = start_to_play(Ipv4Addr::UNSPECIFIED.into(), &[IPV4]);
+    for home in &mut homes {
+        (home.asks_third_address, home.asked) = (true, BTreeSet::new());
+    }
+    all_play_and_see(&mut homes);
+    for home in &mut homes {
+        let token = home.token.clone();
+        home.socket = UdpSocket::bind((IPV4, 0)).unwrap();
+        home.socket.set_nonblocking(true).unwrap();
+        let now = home.started.elapsed().into();
+        home.client = Client::new(now, &Loaded::new(token.world_seed), token, [99; 32]);
+    }
+    all_play_and_see(&mut homes);
 }
 
 #[test]

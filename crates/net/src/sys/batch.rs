@@ -85,6 +85,7 @@ impl Receiver {
             (header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0).then(|| Envelope {
                 from: parts.peer.get(),
                 to: parts.control.destination(),
+                other_address: None,
                 len,
                 segment_bytes: parts.control.segment_bytes().unwrap_or(len),
             })

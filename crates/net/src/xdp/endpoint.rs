@@ -70,7 +70,7 @@ impl XdpEndpoint {
         })
     }
 
-    /// See [`UdpEndpoint::serve_at`]. This is for the kernel socket: the lanes always answer so.
+    /// See [`UdpEndpoint::serve_at`]. This is for the kernel socket: a lane answers from the first address that was asked.
     pub fn serve_at(&mut self, advertised: &[SocketAddr]) -> std::io::Result<()> {
         self.kernel.serve_at(advertised)
     }
@@ -94,13 +94,11 @@ impl XdpEndpoint {
             };
             slot.copy_from_slice(payload);
             let our_ip = *to.address.ip();
-            hops.learn(
-                from.address,
-                Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip },
-            );
+            let hop = Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip };
+            let other_address = hops.hear(from.address, hop).map(IpAddr::V4);
             let to = report_destination.then_some(our_ip.into());
             let (from, len) = (from.address.into(), payload.len());
-            inbox.push(Some(Envelope { from, to, len, segment_bytes: len }));
+            inbox.push(Some(Envelope { from, to, other_address, len, segment_bytes: len }));
             counters.received += 1;
             counters.received_bytes += payload.len() as u64;
         });
@@ -181,6 +179,15 @@ impl Endpoint for XdpEndpoint {
     fn send_from(&mut self, from: IpAddr, to: SocketAddr, bytes: &[u8]) {
         if !matches!(from, IpAddr::V4(from) if self.send_directly(Some(from), to, bytes)) {
             self.kernel.send_from(from, to, bytes);
+        }
+    }
+
+    fn answer_from(&mut self, from: IpAddr, peer: SocketAddr) {
+        self.kernel.answer_from(from, peer);
+        if let (IpAddr::V4(our_ip), SocketAddr::V4(peer)) = (from, peer)
+            && let Some(hop) = self.hops.get(peer)
+        {
+            self.hops.learn(peer, Hop { our_ip, ..hop });
         }
     }
 

@@ -52,6 +52,17 @@ impl Hops {
         Self { fixed: true, ..hops }
     }
 
+    /// Learns the way by which a frame has come, but not another address of ours, which it returns.
+    #[inline]
+    pub(crate) fn hear(&mut self, peer: SocketAddrV4, hop: Hop) -> Option<Ipv4Addr> {
+        if self.fixed || self.recent.get(peer) == Some(hop) {
+            return None;
+        }
+        let our_ip = self.get(peer).unwrap_or(hop).our_ip;
+        self.learn(peer, Hop { our_ip, ..hop });
+        (our_ip != hop.our_ip).then_some(hop.our_ip)
+    }
+
     #[inline]
     pub(crate) fn learn(&mut self, peer: SocketAddrV4, hop: Hop) {
         if !self.fixed && self.recent.get(peer) != Some(hop) {
@@ -118,6 +129,15 @@ mod tests {
             assert_eq!(hops.get(player), Some(hop));
         }
         assert!(hops.recent.peers.len() + hops.older.peers.len() <= 2 * GENERATION);
+    }
+
+    #[test]
+    fn no_frame_changes_the_address_from_which_a_peer_is_answered() {
+        let (peer, mut hops) = (SocketAddrV4::new(Ipv4Addr::BROADCAST, 1), Hops::default());
+        let [first, other] = [1, 2].map(Ipv4Addr::from_bits);
+        let hop = |our_ip| Hop { interface: 0, our_mac: [2; 6], next_mac: [4; 6], our_ip };
+        assert_eq!([first, other].map(|it| hops.hear(peer, hop(it))), [None, Some(other)]);
+        assert_eq!(hops.get(peer), Some(hop(first)));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Where a player's packet, an API request or the store's answer goes, by the shard's role.
 
 use surefoot_game::Game;
+use surefoot_wire::Slot;
 
 use super::Shard;
 use crate::admin::{Failure, Request, RequestId, Response};
@@ -10,6 +11,7 @@ use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::serve::login::Login;
 use crate::serve::resume;
+use crate::state::session::Connection;
 use crate::store;
 
 impl<G: Game> Shard<G> {
@@ -26,6 +28,10 @@ impl<G: Game> Shard<G> {
     }
 
     /// `encrypted` is the Join as it came.
+    pub fn connection(&self, slot: Slot) -> Option<Connection> {
+        self.core.replica.as_ref()?.sessions.get(slot)?.connection
+    }
+
     pub fn handle_login(
         &mut self,
         cx: &mut Context<G>,

@@ -15,14 +15,26 @@ use crate::shard::prefetch::Depth;
 impl<G: Game> Worker<G> {
     /// Takes a datagram from the peers' port, and decrypts it in place.
     pub fn handle_peer(&mut self, now: Time, packet: &mut [u8], out: &mut Outbox) {
+        self.handle_and_judge_peer(now, packet, out);
+    }
+
+    /// The same, and says whether it was a peer's, and new.
+    pub fn handle_and_judge_peer(
+        &mut self,
+        now: Time,
+        packet: &mut [u8],
+        out: &mut Outbox,
+    ) -> bool {
         self.cx.env.now = now;
         let opened = self.cx.io.links.open(now, &self.cx.env.keys.peers, packet);
+        let is_genuine = opened.is_ok();
         let routed = opened
             .and_then(|it| it.map_or(Ok(()), |(from, frames)| self.route_peer(from, frames, out)));
         if let Err(why) = routed {
             self.cx.io.counters.dropped[why] += 1;
         }
         self.route_released(out);
+        is_genuine
     }
 
     /// Handles the peers' datagrams that no longer wait for an earlier one.

@@ -53,7 +53,7 @@ impl<G: Game> Worker<G> {
         self.handle_inputs(by_shard.sort(&places, |it| it.shard), batch, out);
         self.arrivals = (places, by_shard);
         for at in joins {
-            self.handle_join(&mut batch[at], out).unwrap_or_else(|why| self.count_drops(why, 1));
+            _ = self.handle_join(&mut batch[at], out).map_err(|why| self.count_drops(why, 1));
         }
     }
 
@@ -195,13 +195,44 @@ impl<G: Game> Worker<G> {
         self.handle_players(now, &mut [PlayerPacket { from, bytes }], out);
     }
 
-    fn handle_join(&mut self, packet: &mut PlayerPacket, out: &mut Outbox) -> Result<(), Dropped> {
+    /// The same, and says whether the packet proves that its sender is at `from`. It is not enough that
+    /// it opens, since anyone with an account can send such packets from another's address.
+    pub(crate) fn handle_and_judge(
+        &mut self,
+        now: Time,
+        from: PlayerAddress,
+        bytes: &mut [u8],
+        out: &mut Outbox,
+    ) -> bool {
+        if Kind::of(bytes) == Ok(Kind::Join) {
+            self.cx.env.now = now;
+            let handled = self.handle_join(&mut PlayerPacket { from, bytes }, out);
+            return handled.map_err(|why| self.count_drops(why, 1)) == Ok(true);
+        }
+        let header = Header::read(bytes).ok();
+        let number_seen = |worker: &Self| {
+            let Header { shard, slot, .. } = header?;
+            let connection = worker.shards.get(usize::from(shard.0))?.connection(slot)?;
+            (connection.address.via(None) == from).then_some(connection.number_seen)
+        };
+        let before = number_seen(self);
+        self.handle_player(now, from, bytes, out);
+        number_seen(self) > before
+    }
+
+    /// Returns whether the Join has a cookie for its address.
+    fn handle_join(
+        &mut self,
+        packet: &mut PlayerPacket,
+        out: &mut Outbox,
+    ) -> Result<bool, Dropped> {
         let encrypted = packet.bytes.to_vec();
         let Some(login) = self.gate.handle_join(&mut self.cx, packet.from, packet.bytes, out)?
         else {
-            return Ok(());
+            return Ok(false);
         };
         let shard = self.cx.env.cluster.shard_of(login.claims.session);
-        self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)
+        self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)?;
+        Ok(login.stamp(&self.cx).is_some())
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_game::{Game, Presence, Time};
-use surefoot_net::{Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
-use surefoot_view::{Kind, Watchers};
+use surefoot_net::{Datagram, Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
+use surefoot_view::{Kind, Snapshot, Watchers};
 
 use super::board::{Board, Report};
 use super::watchdog::{Asking, watch_this_thread};
@@ -31,10 +31,7 @@ pub fn run(
         let (world, now) = (board.latest(), board.now());
         let more_waiting = (0..RECEIVE_TURN).all(|_| {
             endpoint.receive(&mut inbox);
-            for datagram in inbox.iter_mut() {
-                let answer = watchers.handle_datagram(now, &world, datagram.from, datagram.bytes);
-                answer.into_iter().for_each(|bytes| endpoint.send(datagram.from, bytes));
-            }
+            inbox.iter_mut().for_each(|it| take(it, (now, &world), &mut watchers, &mut endpoint));
             inbox.is_full()
         });
         let figures = board.figures.lock().clone();
@@ -59,5 +56,22 @@ pub fn run(
             Some(_) => thread::sleep(GATHER),
             None => _ = wait_readable(&[&endpoint], REPORT_EVERY),
         }
+    }
+}
+
+fn take(
+    Datagram { from, other_address, bytes, .. }: Datagram,
+    (now, world): (Time, &Snapshot),
+    watchers: &mut Watchers,
+    endpoint: &mut UdpEndpoint,
+) {
+    let proofs = watchers.proofs();
+    match (watchers.handle_datagram(now, world, from, bytes), other_address) {
+        (Some(answer), None) => endpoint.send(from, answer),
+        (Some(answer), Some(asked)) => endpoint.send_from(asked, from, answer),
+        (None, _) => {}
+    }
+    if let Some(asked) = other_address.filter(|_| watchers.proofs() > proofs) {
+        endpoint.answer_from(asked, from);
     }
 }
