@@ -18,9 +18,15 @@ const TICK: Duration = Duration::from_millis(10);
 
 #[test]
 fn a_spoofed_flood_neither_evicts_nor_starves_a_player() {
-    let mut rig = Rig::new(SMALL);
+    flood(Limits { players: 21, ..SMALL }, false);
+    flood(SMALL, true);
+}
+
+/// A full relay answers the flood by itself, at the rate at which another passes it on.
+fn flood(limits: Limits, is_full: bool) {
+    let mut rig = Rig::new(limits);
     let connection_ids: Vec<_> = (0..20).map(|player| rig.admit(player)).collect();
-    let (mut spoofed, mut let_through) = (1_000.., 0);
+    let (mut spoofed, mut let_through, mut refused) = (1_000.., 0, 0);
     for _ in 0..1_500 {
         rig.run(TICK);
         for stranger in spoofed.by_ref().take(50) {
@@ -30,13 +36,15 @@ fn a_spoofed_flood_neither_evicts_nor_starves_a_player() {
                 let_through += 1;
             }
         }
+        rig.relay.send_refusals(|_, _| refused += 1);
         for (player, connection_id) in (0..).zip(&connection_ids) {
             assert_eq!(rig.input(player), Some(*connection_id));
             assert_eq!(rig.reply(*connection_id, Kind::State, 100), Some(player));
         }
         assert!(rig.relay.counters().strangers <= 400);
     }
-    assert!((2_900..=3_100).contains(&let_through), "{let_through} in 15 s");
+    let (answered, others) = if is_full { (refused, let_through) } else { (let_through, refused) };
+    assert!((2_900..=3_100).contains(&answered) && others == 0, "{answered} and {others} in 15 s");
 }
 
 #[test]
