@@ -227,10 +227,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`carried-after-family-change`](carried-after-family-change.md) | Open |
 | [`far-link-drops-inputs`](far-link-drops-inputs.md) | Open |
 | [`lag-jump-corrects`](lag-jump-corrects.md) | Open |
-| [`full-relay-says-nothing`](full-relay-says-nothing.md) | Open |
+| [`full-relay-says-nothing`](full-relay-says-nothing.md) | Mended |
 | [`far-follower-never-joins`](far-follower-never-joins.md) | Mended |
 | [`longer-path-is-overload`](longer-path-is-overload.md) | Mended |
-| [`page-drawn-late`](page-drawn-late.md) | Open |
+| [`page-drawn-late`](page-drawn-late.md) | Mended |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
 | [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Open |
 
@@ -312,6 +312,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restore-check-ends-all-servers`](restore-check-ends-all-servers.md) | Mended |
 | [`restored-quarantine-ends-servers`](restored-quarantine-ends-servers.md) | Mended |
 | [`lease-answers-nobody`](lease-answers-nobody.md) | Mended |
+| [`forger-moves-source`](forger-moves-source.md) | Mended |
 
 ## Found before `9f52cbd2`
 
