@@ -1,10 +1,10 @@
 # `reserve-for-second-crash`
 
-Open. After a crash, the others keep room for a second, and refuse logins while under half busy.
+Mended. After a crash, the others kept room for a second, and refused logins while under half busy.
 
 A tester, a model, found it with real processes. It takes one crash.
 
-## How it shows
+## How it showed
 
 Three servers had 1,200 players. After one was killed, all 400 newcomers were refused, while the other two were 43 and 44% busy. That was 2 runs of 2, and 0 of 1 without the kill.
 
@@ -14,14 +14,33 @@ T5: "While there is room, 99% of logins get a state within 2 s" (docs/promises.m
 
 ## Cause
 
-`Admission::review` (node/src/health/admission.rs) gives `worst_failures` only the servers that are fit now. So the moment that the reserve is used, a new one is kept for a second crash. With two left, that is `(_, false) => 0.5`, though a last server can confirm nothing alone. The zoned arm beside it gives up that reserve for just such a reason. The fleet's limit falls from 1.8 cores to 0.9. With four servers it falls from 2.7 to 1.8, which is 67%, and that fits refusals that were seen earlier at 70%. By reading, each step of a rolling restart does the same.
+Admission reckoned its reserve from the servers that were fit at that moment. So as soon as the reserve was used, a new one was kept for a second crash. The fleet's limit fell from 1.8 cores to 0.9 with three servers, and from 2.7 to 1.8 with four.
+With two left it kept half, though a last server can confirm nothing alone. It also counted as heirs those servers that lacked the coordinator, and so could claim nothing.
 
-`least_gain` makes it last: the limit stayed at 459 while the worker went from 63% busy to 44%.
+## Fix
 
-## Proposed cure
+`health/reserve.rs` remembers the fleet as it was when it last had the most heirs. The workers that are left admit together what that fleet did, as far as they have time for it. So once the server is back, there is room for a first crash again.
 
-A cure counts the reserve from the members, so that a server which is down is the failure that it was kept for. T1 and T3 must still hold through a first crash, at whatever is admitted.
+- Their limits rise only as the absent server's shards arrive. Otherwise a crowd at the door would take the room of a draining server's players.
+- That rise is exempt from the rule that a closed worker's limit rises only by 15% or more.
+- An heir is a worker whose rank as a leader is above `Blind`, or any fit one if all are blind.
+- After 15 minutes, or when a server is retired, the fleet counts as the smaller one that it is. Two servers that are left of three or more keep no room for each other.
 
-## Test
+[The decision](../decisions/the-reserve.md#while-a-server-is-away) has the options.
 
-[Its script](../../testing/reproductions/load/reserve-for-second-crash.py) is expected to fail. It shows only in some runs.
+## Elsewhere
+
+A drain, a rolling restart, a server that steps aside and a lost zone all go by the same rule.
+
+## Tests
+
+In `crates/node/tests/behaviour/reserve.rs`. Each failed before the fix:
+
+- `the_survivors_of_a_crash_admit_what_the_whole_fleet_did_until_it_is_whole_again`
+- `a_fleet_that_stays_smaller_keeps_room_for_a_crash_again_if_it_could_outlast_one`
+- `servers_that_cannot_claim_a_shard_are_not_counted_as_heirs`
+
+## Cost
+
+Newcomers can now fill the survivors to 85%, as those who were already playing always could. A second crash before the first server is back is then a shortage of CPU.
+A fleet that is shrunk without retiring its servers has no reserve for 15 minutes.

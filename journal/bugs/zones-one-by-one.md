@@ -1,10 +1,10 @@
 # `zones-one-by-one`
 
-Open. While zones are added by a rolling restart, most logins can be refused.
+Mended. While zones were added by a rolling restart, most logins could be refused.
 
 A tester, a model, found it with real processes. It takes an operator's documented act.
 
-## How it shows
+## How it showed
 
 Six servers had 900 players. Once two had been restarted with the zones `a` and `b`, each limit fell from about 400 to 110 to 160. Of 600 newcomers, 428 and 599 were refused, while no worker was over 34% busy. That was 2 runs of 2. The same restarts without zones refused nobody, in 2 of 2.
 
@@ -14,14 +14,25 @@ Six servers had 900 players. Once two had been restarted with the zones `a` and 
 
 ## Cause
 
-Servers without a zone count as a third, so `ClusterView::is_zoned` (node/src/gossip/view.rs) turns true. `worst_failures` (node/src/health/admission.rs) then keeps room for the loss of all N − 2 others. Cores may be filled to 80% × 2/N: 27% here, 8% with 20 servers, and 3% with 58. The limit rises only as the restart goes on. By reading, one misspelt zone in a cluster of two zones does much the same, through `FOLLOWED_PER_LED * workers(2)`.
+Servers without a zone count as one more, so the cluster had three as soon as two servers named theirs. Admission then kept room for the loss of all N − 2 others, and filled cores to 80% × 2/N.
 
-The two servers were not overloaded by being every shard's voters at this size: they were 24 to 37% busy, and the others 19 to 33%.
+## Fix
 
-## Proposed cure
+While the workers without a zone outnumber the largest named zone by more than half, admission keeps room for the crash of a server (`health/reserve.rs`). If they are fewer, they are a zone like any other, as the guide says.
 
-A cure keeps no reserve for a zone whose loss the rest could not carry anyway, or treats the cluster as zoned only when every member names a zone.
+The other cure was to count the cluster as zoned only once all or most members name a zone. That was not built. It changes what *saved* means, so a few servers without a zone, or old members that nobody has retired, would silently end Z1.
 
-## Test
+So the servers that have a zone still vote for all that have none, and admission keeps their room for that: with K of N named, it fills cores to no more than 4 × (K − 1)/N of the usual 90%.
+That is above the final limit from the second restart on with six servers, and from the fourth on with twenty. By the tester's figures, two servers that followed twenty would be full at 24%, so that lack of room is real. The guide says so.
 
-[Its script](../../testing/reproductions/load/zones-one-by-one.py) is expected to fail. It shows only in some runs.
+## Elsewhere
+
+One misspelt zone beside two others makes three real zones, of which the lone one must follow everything after a loss. That reserve is right, and `status` shows the zones.
+
+## Tests
+
+`a_cluster_that_is_given_zones_one_server_at_a_time_admits_no_fewer_than_it_will_with_them`, in `crates/node/tests/behaviour/reserve.rs`. Before the fix its limit went 321, 114, 171, 228.
+
+## Cost
+
+A cluster that leaves much its largest zone unnamed for good keeps no room for that zone's loss.

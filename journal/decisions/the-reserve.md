@@ -111,3 +111,24 @@ The work of a storm's logins does pass for lasting cost: a tenth of the limit, f
 | **A login waits for [1.2 s, not 0.9](../bugs/slow-joins.md)** | Kept. Six runs at 70% had two refusals in all. We did not run it against 0.9 s alone |
 
 One bundled login in 3,000 still had no answer within 2 s. Those we looked at had one cookie, and some 15 unanswered Joins. We suppose that the waiting crowd asked more often than the 8,000 times a second that a worker answers.
+
+## While a server is away
+
+The reserve was reckoned from the fit servers, so [a crash called for a new one](../bugs/reserve-for-second-crash.md) at once.
+
+| The reserve goes by | |
+| --- | --- |
+| The members | Servers that were replaced under new IDs stay members until they are retired, so such a fleet would never have a reserve again. Not built |
+| Those that were heard of lately | A server and its replacement would count as two. Not built |
+| The fit ones, with no reserve while any is missing | One crash among twenty would let in a tenth more than the whole fleet can keep through a crash. So would any crash where the takeover binds. Not built |
+| **The fleet when it last had the most heirs, for 15 minutes** | Chosen. The fleet's limit stays what it was, up to 85% of the survivors' time |
+
+The limit of a half-busy worker while one server is down, in percent of what it was, in the node's test cluster:
+
+| Servers | Before | Now |
+| --- | --- | --- |
+| 3 | 74 | about 140 |
+| 4 | 88 | about 125 |
+| 8 | 100 | about 114 |
+
+A process that starts meanwhile has never seen the whole fleet, and keeps more room than it needs.

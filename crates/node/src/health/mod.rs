@@ -6,5 +6,6 @@ pub mod disk_watch;
 pub mod fitness;
 pub mod loss_watch;
 pub mod outlier;
+mod reserve;
 pub mod store_watch;
 pub mod vitals;
