@@ -215,8 +215,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | Bug | State |
 | --- | --- |
 | [`unread-events-delay-repair`](unread-events-delay-repair.md) | Mended |
-| [`reserve-for-second-crash`](reserve-for-second-crash.md) | Open |
-| [`zones-one-by-one`](zones-one-by-one.md) | Open |
+| [`reserve-for-second-crash`](reserve-for-second-crash.md) | Mended |
+| [`zones-one-by-one`](zones-one-by-one.md) | Mended |
 | [`rival-refuses-logins`](rival-refuses-logins.md) | Open |
 | [`slow-disk-keeps-shards`](slow-disk-keeps-shards.md) | Mended |
 | [`deserted-with-a-spare`](deserted-with-a-spare.md) | Mended |
