@@ -71,6 +71,23 @@ test('from nothing to a game in a browser, with a second player in sight', async
   const edit = (change) => writeFileSync(rules, change(readFileSync(rules, 'utf8')));
   const addField = (source) => source.replace('pub reload: u32,', '$& pub bounces: u32,');
 
+  await t.test("the tutorial's edit fails the game's test, which names the limit", async (t) => {
+    t.after(() => edit(() => original));
+    const [, sound, faulty] = readFileSync(join(root, 'docs/tutorial.md'), 'utf8').match(/change `(.+?)` to `(.+?)` and run it again/);
+    edit((source) => source.replace(sound, faulty));
+    await assert.rejects(sh('cargo test --lib', { cwd: game, env }), /steps after tick.*speed: from/s);
+  });
+
+  await t.test('a new tab plays after a dry run, and after a patch that is refused', async (t) => {
+    t.after(() => edit(() => original));
+    const patch = (flags) => sh(`cargo surefoot patch --dir '${world}' ${flags}`, { cwd: game, env });
+    edit((source) => source.replace('FULL_THRUST: i64 = 8', 'FULL_THRUST: i64 = 6'));
+    await patch('--dry-run');
+    await joinIn(await openTab(t, browser), cluster);
+    await assert.rejects(patch('--world missing.rink'), /missing\.rink/);
+    await joinIn(await openTab(t, browser), cluster);
+  });
+
   await t.test('a player stays where it was through the patches of the guide, and a change between two runs', async (t) => {
     const guide = readFileSync(join(root, 'docs/patching.md'), 'utf8');
     const [oldLayout, forwards, back] = Array.from(guide.matchAll(/```rust\n([^`]+)```/g), ([, code]) => code);
@@ -105,11 +122,12 @@ test('from nothing to a game in a browser, with a second player in sight', async
     await isWhereItWas();
   });
 
-  await t.test('a new field without a migration is refused the saved world, and plays in a fresh one', async () => {
+  await t.test('a new field without a migration is refused the saved world, and plays in a fresh one, from a file', async (t) => {
     await cluster.stop();
     edit(addField);
     await assert.rejects(sh(`cargo surefoot play --dir '${world}' --port ${firstPort()}`, { cwd: game, env }), /write `migrate`/);
-    cluster = await startCluster(['cargo', 'surefoot', 'play', '--fresh'], { cwd: game, env, world });
-    await cluster.whole();
+    writeFileSync(join(game, 'small.rink'), '10000');
+    cluster = await startCluster(['cargo', 'surefoot', 'play', '--fresh', '--world', 'small.rink'], { cwd: game, env, world });
+    await joinIn(await openTab(t, browser), cluster);
   });
 });

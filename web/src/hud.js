@@ -13,18 +13,37 @@ function show(id, text, className = '') {
   if ($(id).textContent !== text) Object.assign($(id), { textContent: text, className });
 }
 
-let toastTimer;
+/** Messages that stay for as long as they hold, by their subject. They go before a passing one. */
+const troubles = new Map();
+let passing, passingTimer;
+
+function showMessage() {
+  const [box, message] = [$('toast'), [...troubles.values()].at(-1) ?? passing];
+  box.hidden = !message;
+  if (message) [box.firstChild.textContent, box.lastChild.textContent] = message;
+}
 
 export function toast(title, detail = '') {
-  const box = $('toast');
-  [box.firstChild.textContent, box.lastChild.textContent, box.hidden] = [title, detail, false];
-  clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (box.hidden = true), TOAST_MS);
+  passing = [title, detail];
+  clearTimeout(passingTimer);
+  passingTimer = setTimeout(() => {
+    passing = undefined;
+    showMessage();
+  }, TOAST_MS);
+  showMessage();
+}
+
+/** Without a title, that trouble is over. */
+export function setTrouble(subject, title, detail) {
+  if (title) troubles.set(subject, [title, detail]);
+  else troubles.delete(subject);
+  showMessage();
 }
 
 export class Hud {
   /** For each tenth of a second: the most inputs `unsaved`, and `corrected_m` so far. */
   #history = [];
+  #losses = 0;
 
   constructor(client) {
     client.onsnapshot = (snapshot) => snapshot.confirmed && this.#remember(snapshot);
@@ -47,6 +66,7 @@ export class Hud {
     const { status, predicted, confirmed, round_trip_ms, transport, corrected_m } = latest;
     show('status', latest.needs_update ? 'patched: reload the page' : status, `pill ${status}`);
     show('transport', transport ?? 'connecting');
+    this.#showLosses(latest.progress_losses ?? 0);
     if (!history.length || !predicted) return;
     const correction = corrected_m - history.slice(-RECENT_TENTHS)[0].corrected_m;
 
@@ -56,6 +76,15 @@ export class Hud {
     show('near', `${near}`);
     this.#showBody(predicted);
     this.#drawChart(history);
+  }
+
+  /** The count stays on show, since whoever erased the world was looking at a terminal just then. */
+  #showLosses(losses) {
+    if (losses === this.#losses) return;
+    this.#losses = losses;
+    toast('Saved progress was lost', 'The world was erased or put back, and your player with it.');
+    show('losses', losses === 1 ? 'once' : `${losses} times`, 'bad');
+    $('losses').hidden = $('losses').previousElementSibling.hidden = false;
   }
 
   #showBody({ mode, velocity_m_s, position_m, stamina, record }) {

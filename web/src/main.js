@@ -4,35 +4,50 @@ import { Client, World } from 'surefoot-client';
 
 import * as backend from './backend.js';
 import { Controls } from './controls.js';
-import { $, Hud, toast } from './hud.js';
+import { $, Hud, setTrouble, toast } from './hud.js';
 import { Stage } from './scene/stage.js';
 import { isPredicting, wireTools } from './tools.js';
 
 const GAME = 'game.wasm';
 const LOCATE_EVERY_MS = 400;
+/** So near that no crowd hides two new tabs from each other. */
+const BEGIN_WITHIN_M = 10;
 
 const options = new URLSearchParams(location.search);
-/** A tab is one player, and a reload carries on from that player's saved state. */
-const session = (sessionStorage.session ??= 2 ** 32 + crypto.getRandomValues(new Uint32Array(1))[0]).toString();
+const drawId = () => 2 ** 32 + crypto.getRandomValues(new Uint32Array(1))[0];
 
-export const client = new Client({ game: GAME, ticket, transport: options.get('transport') ?? undefined });
+export let client;
 
-async function ticket() {
+async function ticket(session) {
   for (;;) {
     try {
-      return await backend.ticket(session);
+      const ticket = await backend.ticket(session);
+      setTrouble('ticket');
+      return ticket;
     } catch (error) {
-      toast('Waiting for the cluster', error.message);
+      setTrouble('ticket', 'Waiting for the cluster', error.message);
       await new Promise((resolve) => setTimeout(resolve, 500));
     }
   }
 }
 
+/** The rules spread new players further than they see, by their IDs. */
+function drawIdNearTheOrigin(world) {
+  for (;;) {
+    const id = drawId();
+    if (Math.hypot(...world.query({ spawn: id })) < BEGIN_WITHIN_M) return id;
+  }
+}
+
 async function main() {
-  const { world_seed, local } = await client.started;
+  const { world_seed, local } = await ticket(sessionStorage.session ?? drawId());
   const world = await World.load({ game: GAME, seed: world_seed });
+  // A tab is one player, and a reload carries on from that player's saved state.
+  const session = `${(sessionStorage.session ??= drawIdNearTheOrigin(world))}`;
   const shapes = { height: (x, z) => world.query({ height: [x, z] }), sky: (x, z) => world.query({ sky: [x, z] }) };
   const stage = new Stage($('view'), shapes, options.get('quality'));
+  client = new Client({ game: GAME, ticket: () => ticket(session), transport: options.get('transport') ?? undefined });
+  await client.started;
   const controls = new Controls($('view'), (input) => client.steer(input));
   const hud = new Hud(client);
   wireTools({ session, client, controls }, local);
@@ -50,6 +65,6 @@ async function main() {
 
 main().catch((error) => {
   $('status').textContent = 'failed';
-  toast('Skyreach could not start', error.message);
+  setTrouble('start', 'Skyreach could not start', error.message);
   throw error;
 });

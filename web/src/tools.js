@@ -6,19 +6,26 @@ import { $, toast } from './hud.js';
 const SPRINT = 2;
 const HACK_INPUTS = 150;
 const HACK_MS = 500;
+const TAKEOVER_WITHIN_MS = 15_000;
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-function knock({ session, controls }) {
-  const bearing = (controls.yaw * Math.PI) / 180;
-  toast('Knocked back by the server', 'Your client could not predict that. It rolls back, replays your inputs and eases the difference out.');
-  return backend.command(session, { impulse: { x: -18 * Math.sin(bearing), y: 11, z: 18 * Math.cos(bearing) } });
+function demandPlay({ latest: { status } }) {
+  if (status === 'playing') return;
+  const advice = ['joining', 'searching'].includes(status) ? 'Wait for a server' : 'Reload the page';
+  throw new Error(`You are not playing: the status is "${status}". ${advice}.`);
 }
 
-function sky({ session, client }) {
+async function knock({ session, controls }) {
+  const bearing = (controls.yaw * Math.PI) / 180;
+  await backend.command(session, { impulse: { x: -18 * Math.sin(bearing), y: 11, z: 18 * Math.cos(bearing) } });
+  toast('Knocked back by the server', 'Your client could not predict that. It rolls back, replays your inputs and eases the difference out.');
+}
+
+async function sky({ session, client }) {
   const [x, , z] = client.latest.predicted.position_m;
+  await backend.command(session, { teleport: { x, y: 300, z } });
   toast('Hold Space to glide', 'W flies forward, and looking down dives. The swirling columns lift you. Land on an island!');
-  return backend.command(session, { teleport: { x, y: 300, z } });
 }
 
 async function hack({ client }) {
@@ -28,6 +35,7 @@ async function hack({ client }) {
   await sleep(HACK_MS);
   const after = client.latest;
   const [made, stepped] = ['predicted', 'confirmed'].map((pose) => after[pose].tick - before[pose].tick);
+  if (stepped === 0) throw new Error('No server answered meanwhile. Try again.');
   toast(
     'The server did not fall for it',
     `In ${(after.at - before.at).toFixed(0)} ms you made ${made} inputs. It stepped ${stepped}: one for each 10 ms, and the little credit that you had saved. The ghost is where you really are, so you wait for it.`,
@@ -41,11 +49,13 @@ async function kill({ session, client }) {
   client.longestPauseMs = 0;
   const killed = await backend.killOwner(session);
   toast(`Killed server ${killed} with SIGKILL`, 'Keep moving.');
+  const deadline = performance.now() + TAKEOVER_WITHIN_MS;
   let owner;
   do {
+    if (performance.now() > deadline) demandPlay(client);
     await sleep(100);
     ({ owner } = await backend.locate(session));
-  } while (owner.server === killed || client.latest.epoch === before.epoch || client.latest.status !== 'playing');
+  } while (!owner || owner.server === killed || client.latest.epoch === before.epoch || client.latest.status !== 'playing');
   const corrections = client.latest.corrections - before.corrections;
   toast(
     `Server ${killed} is dead. Server ${owner.server} took over`,
@@ -66,9 +76,13 @@ export function wireTools(game, isLocal) {
   $('kill').hidden = $('dashboard').hidden = !isLocal;
   for (const [id, act] of Object.entries({ knock, sky, hack, kill })) {
     $(id).onclick = async () => {
-      if (!game.client.latest.predicted) return;
       $(id).disabled = true;
-      await act(game).catch((error) => toast('That did not work', error.message));
+      try {
+        demandPlay(game.client);
+        await act(game);
+      } catch (error) {
+        toast('That did not work', error.message);
+      }
       $(id).disabled = false;
     };
   }

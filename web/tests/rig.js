@@ -16,8 +16,10 @@ import { built } from './built.js';
 
 export const BOTS = 20;
 
+const SLOT = Number(process.env.NEXTEST_TEST_GLOBAL_SLOT ?? randomInt(80));
+
 /** The first of a hundred ports that no other running test has: nextest gives each a slot of its own. */
-export const firstPort = () => `${20_000 + 100 * Number(process.env.NEXTEST_TEST_GLOBAL_SLOT ?? randomInt(80))}`;
+export const firstPort = () => `${20_000 + 100 * SLOT}`;
 
 /** Returns the first true thing that `ask` gives. */
 export async function until(what, ask, withinMs = 30_000) {
@@ -28,7 +30,8 @@ export async function until(what, ask, withinMs = 30_000) {
   throw new Error(`timed out waiting until ${what}`);
 }
 
-const SKYREACH = [built('surefoot'), 'up', '--page', fileURLToPath(new URL('..', import.meta.url)), '--bots', `${BOTS}`];
+export const UP = [built('surefoot'), 'up', '--page', fileURLToPath(new URL('..', import.meta.url))];
+const SKYREACH = [...UP, '--bots', `${BOTS}`];
 
 /** Runs `up`, or a command that ends by becoming it. `options` are those of `spawn`, and `world`: a directory that outlives the cluster. */
 export async function startCluster([program, ...flags] = SKYREACH, { world, ...options } = {}) {

@@ -1,7 +1,7 @@
 //! `cargo surefoot play`: builds a game that is laid out as `new` makes one, and starts it.
 
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -14,8 +14,17 @@ const PROGRAMS: [&str; 3] = [
     "--config=profile.quick.inherits='release'",
 ];
 
-/// Builds the page and the programs side by side.
 pub fn build() -> Result<()> {
+    give_to_the_page(&compile()?)
+}
+
+/// A running `up` serves it from then on.
+fn give_to_the_page(wasm: &Path) -> Result<()> {
+    std::fs::copy(wasm, "web/game.wasm").map(drop).context("cannot write web/game.wasm")
+}
+
+/// Builds the page and the programs side by side, and returns the page's wasm.
+fn compile() -> Result<PathBuf> {
     ensure!(
         Path::new("bin/Cargo.toml").exists() && Path::new("web/index.html").exists(),
         "run this in a directory that `cargo surefoot new` made"
@@ -23,22 +32,23 @@ pub fn build() -> Result<()> {
     eprintln!("Building the page and the server. The first time takes a few minutes.");
     let programs = Command::new("cargo").arg("build").args(PROGRAMS).spawn();
     let mut programs = programs.context("cannot run cargo")?;
-    if let Err(error) = build_page() {
-        programs.kill().and_then(|()| programs.wait())?;
-        return Err(error);
+    let wasm = compile_page();
+    if wasm.is_err() {
+        programs.kill()?;
     }
-    ensure!(programs.wait()?.success(), "the server did not build");
-    Ok(())
+    let (has_built, wasm) = (programs.wait()?.success(), wasm?);
+    ensure!(has_built, "the server did not build");
+    Ok(wasm)
 }
 
-fn build_page() -> Result<()> {
-    std::fs::copy(surefoot_web::build_wasm(".", &[])?, "web/game.wasm")?;
+fn compile_page() -> Result<PathBuf> {
+    let wasm = surefoot_web::build_wasm(".", &[])?;
     let mut npm = Command::new("npm");
     // `install` would keep the client of an earlier SDK that has the same version and path.
     npm.args(["update", "surefoot-client", "--no-audit", "--no-fund", "--silent"]);
     npm.current_dir("web");
     ensure!(npm.status().context("cannot run npm")?.success(), "npm failed");
-    Ok(())
+    Ok(wasm)
 }
 
 /// Ends by becoming the server's `up`, so that Ctrl-C reaches it alone.
@@ -56,9 +66,15 @@ pub fn play(up_flags: &[String]) -> Result<()> {
     Err(up.exec().into())
 }
 
+/// The page keeps the cluster's rules until the cluster has the new ones.
 pub fn patch(flags: &[String]) -> Result<()> {
-    build()?;
-    Err(server("patch").args(flags).exec().into())
+    let wasm = compile()?;
+    let status = server("patch").args(flags).status().context("cannot run cargo")?;
+    if !status.success() {
+        std::process::exit(status.code().unwrap_or(1));
+    }
+    let changes_nothing = flags.iter().any(|it| ["--dry-run", "--help", "-h"].contains(&&**it));
+    if changes_nothing { Ok(()) } else { give_to_the_page(&wasm) }
 }
 
 /// One of the commands of the game's server.

@@ -1,13 +1,14 @@
-//! The shapes that the rules collide with, so that the page draws exactly those.
+//! What the page asks of the rules: the shapes that they collide with, and where players begin.
 
 use serde::Deserialize;
 use skyreach::{Skyreach, from_metres, to_metres};
 use surefoot::web::{Value, json};
+use surefoot::{Game, SessionId};
 
 /// An island's outline is given at this many steps from its axis to its wall.
 const PROFILE_STEPS: i64 = 6;
 
-/// Each is about a point, given as metres east and south.
+/// A point is given as metres east and south.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Question {
@@ -15,6 +16,8 @@ pub enum Question {
     Height(f64, f64),
     /// The `islands` and `updrafts` of the cell of the sky that holds the point.
     Sky(f64, f64),
+    /// The point at which a new player of this ID begins.
+    Spawn(u64),
 }
 
 pub fn answer(game: &Skyreach, question: Question) -> Value {
@@ -23,6 +26,10 @@ pub fn answer(game: &Skyreach, question: Question) -> Value {
             json!(to_metres(game.terrain_height(from_metres(x), from_metres(z))))
         }
         Question::Sky(x, z) => sky(game, from_metres(x), from_metres(z)),
+        Question::Spawn(id) => {
+            let [x, _, z] = game.spawn(SessionId(id)).view().position_m;
+            json!([x, z])
+        }
     }
 }
 

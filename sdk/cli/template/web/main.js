@@ -2,7 +2,8 @@
 
 import { Client, World } from 'surefoot-client';
 
-const GAME = 'game.wasm';
+/** `up` serves the cluster's world file, which is empty if it has none. */
+const FILES = { game: 'game.wasm', worldFile: 'play/world' };
 const $ = (id) => document.getElementById(id);
 
 /** A tab is one player, and a reload carries on from that player's saved state. */
@@ -13,12 +14,14 @@ async function askBackend(what) {
   for (;;) {
     const response = await fetch(`play/${session}/${what}`, { method: 'POST' });
     if (response.ok) return response.json();
-    $('status').textContent = (await response.json()).error;
+    const { error } = await response.json();
+    if (response.status === 409) return alert(error);
+    $('status').textContent = error;
     await new Promise((resolve) => setTimeout(resolve, 500));
   }
 }
 
-export const client = new Client({ game: GAME, ticket: () => askBackend('ticket') });
+export const client = new Client({ ...FILES, ticket: () => askBackend('ticket') });
 $('kill').onclick = () => askBackend('kill-owner');
 
 const held = new Set();
@@ -29,7 +32,7 @@ onkeydown = onkeyup = ({ type, code }) => {
   steer();
 };
 
-const world = await World.load({ game: GAME, seed: (await client.started).world_seed });
+const world = await World.load({ ...FILES, seed: (await client.started).world_seed });
 const { rink_m } = world.query();
 const pen = $('view').getContext('2d');
 const scale = $('view').width / (2 * rink_m + 2);
@@ -93,7 +96,8 @@ requestAnimationFrame(function frame() {
     for (const [, pose] of client.figures()) drawSweeper(pose);
     drawPlayer(predicted, '#ffc857');
   }
-  const { status, needs_update, corrections = 0 } = client.latest;
-  $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections`;
+  const { status, needs_update, corrections = 0, progress_losses } = client.latest;
+  const loss = progress_losses ? ' · saved progress was lost' : '';
+  $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections${loss}`;
   requestAnimationFrame(frame);
 });

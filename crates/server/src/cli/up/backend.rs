@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use surefoot_game::SessionId;
 use surefoot_http::{Limits, Listener};
 use surefoot_node::map::{Member, ServerId};
-use surefoot_node::status::Condition;
+use surefoot_node::status::{Condition, Exposure};
 use surefoot_wire::Token;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -32,12 +32,16 @@ use crate::staging::Staging;
 use crate::{AdminClient, AdminError};
 
 const REPAIR_WITHIN: Duration = Duration::from_secs(20);
+/// A state is saved on two.
+const SERVERS_TO_SURVIVE: usize = 3;
 
 type Shared = State<Arc<Backend>>;
 
 pub struct Backend {
     pub cluster: AdminClient,
     pub staging: Staging,
+    /// How many `up` runs.
+    pub servers: usize,
     /// Where the relay takes browsers.
     pub gateway: SocketAddr,
     /// The view server's address, and where it takes browsers.
@@ -146,10 +150,17 @@ async fn kill_owner(backend: Shared, session: Path<SessionId>) -> Answer<Json<Se
     let status = loop {
         let status = backend.ask(AdminClient::status).await?;
         let is_back = status.servers.iter().all(|it| Some(&it.member) != last_killed.as_ref());
-        if is_back && is_whole(&status) {
+        let exposure = status.shards.iter().find_map(|it| it.exposure);
+        let is_up = is_back && is_everybody_up(&status);
+        if is_up && status.is_protected() {
             break status;
+        } else if backend.servers < SERVERS_TO_SURVIVE {
+            let why = format!("a kill would stop play: it takes {SERVERS_TO_SURVIVE} servers");
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
         } else if Instant::now() > deadline {
-            return Err(Refusal::unavailable("the cluster is still repairing itself"));
+            let otherwise = if is_up { "a shard is not served" } else { "a server is down" };
+            let why = exposure.map_or(otherwise, Exposure::advice);
+            return Err(Refusal::unavailable(format!("a kill could stop play: {why}")));
         }
         sleep(Duration::from_millis(100)).await;
     };
@@ -160,9 +171,9 @@ async fn kill_owner(backend: Shared, session: Path<SessionId>) -> Answer<Json<Se
     Ok(Json(server))
 }
 
-fn is_whole(status: &ClusterStatus) -> bool {
+fn is_everybody_up(status: &ClusterStatus) -> bool {
     let mut loads = status.servers.iter().flat_map(|server| &server.loads);
-    status.is_protected() && loads.all(|load| load.condition != Condition::Down)
+    loads.all(|load| load.condition != Condition::Down)
 }
 
 async fn figures(State(backend): Shared) -> Answer<Json<Value>> {

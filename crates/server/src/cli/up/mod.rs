@@ -93,6 +93,7 @@ impl Up {
         let backend = Backend {
             cluster: client.clone(),
             staging: configs[0].staging(),
+            servers: configs.len(),
             gateway,
             view,
             kills,

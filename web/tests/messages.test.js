@@ -1,0 +1,93 @@
+// What the demo's page tells its visitor must be true, and stay for as long as it holds.
+
+import assert from 'node:assert/strict';
+import { mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { after, before, test } from 'node:test';
+
+import { distance } from '../src/geometry.js';
+import { openTab, startBrowser, startCluster, until, UP } from './rig.js';
+
+let browser;
+
+before(async () => (browser = await startBrowser()));
+after(() => browser?.close());
+
+async function up(t, flags = [], options = {}) {
+  const cluster = await startCluster([...UP, ...flags], options);
+  t.after(() => cluster.stop());
+  return cluster;
+}
+
+const hasStatus = (page, status) => until(`the page is ${status}`, async () => (await page.textContent('#status')) === status, 90_000);
+const says = (page, words) => page.locator('#toast').getByText(words).waitFor();
+const saved = (page) => page.evaluate(async () => (await import('./src/main.js')).client.latest.confirmed);
+
+async function playing(t, cluster, session) {
+  const page = await openTab(t, browser);
+  if (session) await page.addInitScript(`sessionStorage.session = '${session}'`);
+  await page.goto(cluster.url);
+  await hasStatus(page, 'playing');
+  return page;
+}
+
+test('two new tabs begin side by side, and see each other', async (t) => {
+  const cluster = await up(t);
+  const tabs = [await playing(t, cluster), await playing(t, cluster)];
+  const [one, other] = await Promise.all(tabs.map(saved));
+  assert.ok(distance(one.position_m, other.position_m) < 30);
+  for (const tab of tabs) await until('it sees the other', async () => (await tab.textContent('#near')) === '1');
+});
+
+test('a tab that was replaced claims no result, and kills no server', async (t) => {
+  const cluster = await up(t);
+  await cluster.whole();
+  const replaced = await playing(t, cluster, 7);
+  await (await playing(t, cluster, 7)).close();
+  await hasStatus(replaced, 'logged in elsewhere');
+  const posted = [];
+  replaced.on('request', (it) => it.method() === 'POST' && posted.push(it.url()));
+  for (const key of ['Digit1', 'Digit2', 'Digit3', 'Digit4']) {
+    await replaced.keyboard.press(key);
+    assert.match(await replaced.textContent('#toast'), /not playing.*Reload the page/);
+  }
+  assert.deepEqual(posted, []);
+  assert.ok(await replaced.isEnabled('#kill'));
+});
+
+test('with two servers, Kill says that it takes three', async (t) => {
+  const page = await playing(t, await up(t, ['--servers', '2']));
+  await page.keyboard.press('Digit4');
+  await says(page, 'it takes 3 servers');
+});
+
+test('the reason for a failed start stays, and that for a wait goes when the wait ends', async (t) => {
+  const cluster = await up(t);
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  await page.clock.install();
+  await page.addInitScript('HTMLCanvasElement.prototype.getContext = () => null');
+  await page.route('**/ticket', (it) => it.abort());
+  await page.goto(cluster.url);
+  await says(page, 'Waiting for the cluster');
+  await page.route('**/game.wasm', async (it) => {
+    await page.locator('#toast').waitFor({ state: 'hidden', timeout: 5000 }).finally(() => it.continue());
+  });
+  await page.unroute('**/ticket');
+  await hasStatus(page, 'failed');
+  await page.clock.fastForward(60_000);
+  assert.match(await page.innerText('body'), /WebGL/);
+});
+
+test('a page that stays open while its world is erased tells of the loss', async (t) => {
+  const world = mkdtempSync(join(tmpdir(), 'surefoot-web-'));
+  const first = await up(t, [], { world });
+  const page = await playing(t, first);
+  await until('five seconds are saved', async () => (await saved(page)).tick > 500);
+  assert.doesNotMatch(await page.innerText('body'), /lost/i);
+  await first.stop();
+  await up(t, ['--fresh'], { world });
+  t.after(() => rmSync(world, { recursive: true }));
+  await page.getByText('Progress lost', { exact: true }).waitFor({ timeout: 120_000 });
+});
