@@ -44,6 +44,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | Suspicion | How |
 | --- | --- |
 | A whole change of facts comes back after its loss was accepted | In eight runs, it came back [only if nothing had been accepted](bugs/loan-undoes-half-a-loss.md#when-the-whole-change-comes-back) |
+| A rescue just after a patch gives another state than the last, in 3 of 32 runs of its test | The test read its leaver too early: at tick 21, and not at 137 to 141. It went by `ClusterStatus::sessions`, an estimate that rounds down while a shard moves. Now that it waits for `online` to be false, 80 runs of 80 passed on crowded cores, and four of those would have failed |
 | One damaged record fails every read of facts | By reading it does, with an error, and no wrong fact is given |
 | A login does not check expiry again after a wait for the store | By reading: the token was good when its Join came |
 | A login's cookie of 48 bits can be guessed | By a second reading: a guess needs the token's key, at 500 a second |

@@ -1,6 +1,6 @@
 # `dead-page-claims-results`
 
-Open. A demo page that is not playing still says that "The server did not fall for it". Its **Kill my server** can end a server and stay disabled.
+Mended. A demo page that was not playing still said that "The server did not fall for it". Its **Kill my server** could end a server and stay disabled.
 
 A tester, a model, found it with real processes. It takes a page that no longer plays.
 
@@ -16,10 +16,10 @@ No page states one. The demo should report only what a server did.
 
 `wireTools` (`web/src/tools.js`) asks only whether the client has ever had a prediction. `kill` waits without a limit until the client plays.
 
-## Proposed cure
+## Fix
 
-Have the page say that it is not playing, and what to do.
+Every button first demands that the client plays, and otherwise says what to do. Each reports a result only once it has one: the hack after a server has stepped, and a command after the backend has taken it. Kill gives up 15 s after its kill if the client no longer plays.
 
 ## Test
 
-[Its script](../../testing/reproductions/page/dead-page-claims-results.py) is expected to fail.
+"a tab that was replaced claims no result, and kills no server", in `web/tests/messages.test.js`.

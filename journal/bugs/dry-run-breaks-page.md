@@ -1,6 +1,6 @@
 # `dry-run-breaks-page`
 
-Open. After `cargo surefoot patch --dry-run`, the running page is served the new rules, which the cluster refuses.
+Mended. After `cargo surefoot patch --dry-run`, the running page was served the new rules, which the cluster refused.
 
 A tester, a model, found it with real processes. It takes plain use.
 
@@ -18,10 +18,12 @@ Runs that showed it: 2 of 2, and 0 of 1 with `--control`. The two cases in Chrom
 
 `build_page` (sdk/cli/src/play.rs) overwrites `web/game.wasm` before the patch is tried.
 
-## Proposed cure
+## Fix
 
-Copy it once the patch has succeeded. Have `up` serve the world's file, and the template ask for it.
+`cargo surefoot patch` copies the wasm only after a real patch has succeeded. `up` serves the cluster's world file as `/play/world`, and the template's page asks for it.
+
+`cargo surefoot build` still writes `web/game.wasm`, since to build the page is its job. A page that is reloaded in the moment between the world's opening and the end of `patch` is told to reload once more.
 
 ## Test
 
-[Its script](../../testing/reproductions/studio/dry-run-breaks-page.py) is expected to fail.
+"a new tab plays after a dry run, and after a patch that is refused", and the last test of `sdk/tests/new-game.test.js`, which plays in a world from a file.

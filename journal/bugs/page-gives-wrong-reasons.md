@@ -1,6 +1,6 @@
 # `page-gives-wrong-reasons`
 
-Open. With two servers, the demo's page says that the cluster is repairing itself. Its reason for a failed start vanishes after 8 s.
+Mended. With two servers, the demo's page said that the cluster was repairing itself. Its reason for a failed start vanished after 8 s.
 
 A tester, a model, found it with real processes. It takes plain use of the demo.
 
@@ -16,10 +16,10 @@ No page states one. A message should be true, and stay for as long as it holds.
 
 `kill_owner` (`crates/server/src/cli/up/backend.rs`) has one message for every cluster that is not whole. `toast` (`web/src/hud.js`) shows every message for 8 s, whether or not it still holds.
 
-## Proposed cure
+## Fix
 
-Say why the cluster would not survive a kill. Tie a message about a lasting state to that state.
+With fewer than three servers, Kill is refused at once, and says so. After a wait it gives the shards' own reason. A message about a lasting state is set and cleared by that state.
 
 ## Test
 
-[Its script](../../testing/reproductions/page/page-gives-wrong-reasons.py) is expected to fail.
+"with two servers, Kill says that it takes three", in `web/tests/messages.test.js`. And "the reason for a failed start stays, and that for a wait goes when the wait ends".

@@ -1,6 +1,6 @@
 # `page-hides-a-loss`
 
-Open. The demo's page does not tell the player of lost progress.
+Mended. The demo's page did not tell the player of lost progress.
 
 A tester, a model, found it with real processes. It takes a page that stays open while its world is erased.
 
@@ -16,10 +16,10 @@ Of `progress_losses`, `sdk/js/src/index.d.ts` says "Tell the player".
 
 Nothing in `web/src` reads `progress_losses`.
 
-## Proposed cure
+## Fix
 
-Show a message when it rises.
+The page shows a message when `progress_losses` rises, and keeps the count in its panel, since whoever erases a world is looking at a terminal just then. The template's status line says it too.
 
 ## Test
 
-[Its script](../../testing/reproductions/page/page-hides-a-loss.py) is expected to fail.
+"a page that stays open while its world is erased tells of the loss", in `web/tests/messages.test.js`.

@@ -1,6 +1,6 @@
 # `tutorial-test-passes`
 
-Open. The edit that should fail the test in step 3 of the tutorial does not.
+Mended. The edit that should fail the test in step 3 of the tutorial did not.
 
 A tester, a model, found it with real processes. It takes following the tutorial.
 
@@ -18,10 +18,10 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`.
 
 `check_limits` (games/puck/src/lib.rs) now allows `TOP_SPEED + FERRY_SPEED` everywhere, and the step clamps by the same constant.
 
-## Proposed cure
+## Fix
 
-Name an edit that does fail, and have the tutorial's test make it.
+The tutorial has the puck move four times as far as its velocity allows. A lower limit cannot fail, since the step obeys the same constant.
 
 ## Test
 
-[Its script](../../testing/reproductions/studio/tutorial-test-passes.py) is expected to fail.
+"the tutorial's edit fails the game's test, which names the limit", in `sdk/tests/new-game.test.js`, takes the edit from the tutorial's text.

@@ -6,14 +6,17 @@ import { $, toast } from './hud.js';
 const SPRINT = 2;
 const HACK_INPUTS = 150;
 const HACK_MS = 500;
+const FAILOVER_MS = 2000;
 const TAKEOVER_WITHIN_MS = 15_000;
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-function demandPlay({ latest: { status } }) {
+async function demandPlay(client) {
+  const maySoonPlay = () => ['joining', 'searching'].includes(client.latest.status);
+  for (const end = performance.now() + FAILOVER_MS; maySoonPlay() && performance.now() < end; ) await sleep(50);
+  const { status } = client.latest;
   if (status === 'playing') return;
-  const advice = ['joining', 'searching'].includes(status) ? 'Wait for a server' : 'Reload the page';
-  throw new Error(`You are not playing: the status is "${status}". ${advice}.`);
+  throw new Error(`You are not playing: the status is "${status}". ${maySoonPlay() ? 'Wait for a server' : 'Reload the page'}.`);
 }
 
 async function knock({ session, controls }) {
@@ -52,7 +55,7 @@ async function kill({ session, client }) {
   const deadline = performance.now() + TAKEOVER_WITHIN_MS;
   let owner;
   do {
-    if (performance.now() > deadline) demandPlay(client);
+    if (performance.now() > deadline) await demandPlay(client);
     await sleep(100);
     ({ owner } = await backend.locate(session));
   } while (!owner || owner.server === killed || client.latest.epoch === before.epoch || client.latest.status !== 'playing');
@@ -78,7 +81,7 @@ export function wireTools(game, isLocal) {
     $(id).onclick = async () => {
       $(id).disabled = true;
       try {
-        demandPlay(game.client);
+        await demandPlay(game.client);
         await act(game);
       } catch (error) {
         toast('That did not work', error.message);

@@ -10,8 +10,8 @@ use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder, Response};
 use reqwest::header::CONTENT_TYPE;
@@ -43,6 +43,8 @@ pub struct AdminClient {
     urls: Vec<String>,
     token: Secret,
     preferred: Arc<AtomicUsize>,
+    /// Since when every answer about events has lacked shards.
+    lacks_shards_since: Arc<Mutex<Option<Instant>>>,
     command_patience: Duration,
     /// If the client keeps to one origin, that of its first answer.
     origin: Option<Arc<OnceLock<Origin>>>,
@@ -126,6 +128,7 @@ impl AdminClient {
             urls,
             token,
             preferred,
+            lacks_shards_since: Arc::default(),
             command_patience: PATIENT,
             origin: None,
         })
@@ -427,6 +430,11 @@ impl AdminClient {
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, AdminError> {
         self.try_each_server(method, path, finish, Ok)
+    }
+
+    /// For a server whose answer lacked what another may reach. The next call begins elsewhere.
+    fn leave_server(&self) {
+        self.preferred.store((self.preferred.load(Relaxed) + 1) % self.urls.len(), Relaxed);
     }
 
     /// Starts with the last that answered.

@@ -201,8 +201,10 @@ fn a_new_cluster_takes_over_the_store_and_the_disks_just_after_a_patch() {
     let sessions = [PLAYER, SessionId(8), SessionId(9)];
     let [_, commanded, offline] = sessions;
     Player::playing(&rig.admin(0), offline).leave();
+    let read_offline = || rig.admin(0).player(offline).unwrap().unwrap();
+    wait_until("it is offline", || !read_offline().online);
     wait_until("it is evicted", || rig.admin(0).status().is_ok_and(|it| it.sessions() == 0));
-    let left = rig.admin(0).player(offline).unwrap().unwrap().state;
+    let left = read_offline().state;
     let online = [PLAYER, commanded].map(|it| Player::playing(&rig.admin(0), it));
     patch(&rig, NEXT);
     rig.admin(0).send_command(commanded, &teleport("a", 1_000.0)).unwrap();

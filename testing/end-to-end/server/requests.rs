@@ -9,6 +9,7 @@ use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use surefoot_game::SessionId;
+use surefoot_server::api::EventsRequest;
 
 use crate::api::teleport;
 use crate::player::Player;
@@ -221,6 +222,17 @@ fn a_read_of_many_large_players_takes_less_memory_than_its_answer_has_bytes() {
         read.send().unwrap().error_for_status().unwrap().copy_to(&mut std::io::sink()).unwrap();
     let grown = peak_bytes().saturating_sub(before);
     assert!(bytes > 4_096 * 4_000 * 64 && grown < bytes / 2, "{grown} for {bytes}");
+}
+
+#[test]
+fn a_server_that_is_cut_off_refuses_a_reader_of_events() {
+    let rig = Rig::started(3);
+    // Skyreach emits none, but after a patch an earlier version may have.
+    crate::patches::patch(&rig, crate::patches::UPGRADED);
+    let events = || rig.admin(0).events(&EventsRequest { wait_ms: Some(0), ..Default::default() });
+    wait_until("it has every shard", || events().is_ok_and(|it| it.missing_shards.is_empty()));
+    [1, 2].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    wait_until("it refuses", || events().is_err_and(|it| it.to_string().contains("cut off")));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use surefoot_wire::Secret;
 
 use super::{AdminClient, AdminError};
@@ -40,9 +40,11 @@ impl ViewClient {
 
     /// Asks who was near each point at its moment, and gives an answer for each.
     pub fn rewind(&self, batch: &[Rewind]) -> Result<Vec<RewindAnswer>, AdminError> {
-        Ok(self
-            .0
-            .send(Method::POST, "/v1/rewind", |it| it.json(batch).timeout(PATIENCE))?
-            .json()?)
+        let answers: Vec<RewindAnswer> =
+            self.0.call(Method::POST, "/v1/rewind", |it| it.json(batch).timeout(PATIENCE))?;
+        if answers.iter().any(|it| it.status == StatusCode::SERVICE_UNAVAILABLE) {
+            self.0.leave_server();
+        }
+        Ok(answers)
     }
 }

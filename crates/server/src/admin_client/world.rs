@@ -1,9 +1,9 @@
 //! The client's calls about the world's time, facts, events and batches of commands.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
+use reqwest::{Method, StatusCode};
 use surefoot_game::WorldTime;
 
 use super::{AdminClient, AdminError, QUICK};
@@ -13,6 +13,8 @@ use crate::facts::receipts;
 
 /// A live server answers within this after the wait. While a reader waits for a dead one, shards drop events.
 const EVENTS_WITHIN: Duration = Duration::from_secs(4);
+/// A shard that is missing for longer than a failover may be missing only at this server.
+const MISSING_FOR_TOO_LONG: Duration = Duration::from_secs(3);
 
 impl AdminClient {
     /// The cluster's clock.
@@ -59,12 +61,34 @@ impl AdminClient {
         let finish = |it: RequestBuilder| {
             it.json(asked).timeout(wait + self.command_patience.min(EVENTS_WITHIN))
         };
-        self.call(Method::POST, "/v1/events", finish)
+        let answer: Events = self.call(Method::POST, "/v1/events", finish)?;
+        if self.has_long_lacked_shards(&answer) {
+            self.find_another_server();
+        }
+        Ok(answer)
     }
 
-    /// Sends up to 4,096 commands, and gives an answer for each.
+    /// It says so once, and then counts anew.
+    fn has_long_lacked_shards(&self, answer: &Events) -> bool {
+        let mut since = self.lacks_shards_since.lock().expect("no holder panics");
+        *since = (!answer.missing_shards.is_empty()).then(|| since.unwrap_or_else(Instant::now));
+        since.take_if(|it| it.elapsed() > MISSING_FOR_TOO_LONG).is_some()
+    }
+
+    /// A quick call steps over dead servers, for which the next real one would wait much longer.
+    fn find_another_server(&self) {
+        self.leave_server();
+        self.send(Method::GET, "/healthz", |it| it.timeout(QUICK)).ok();
+    }
+
+    /// Sends up to 4,096 commands, and gives an answer for each. Send those that got 503 again:
+    /// the client then asks another server.
     pub fn commands(&self, batch: &[BatchedCommand]) -> Result<Vec<CommandAnswer>, AdminError> {
         let finish = |it: RequestBuilder| it.json(batch).timeout(self.command_patience);
-        self.call(Method::POST, "/v1/commands", finish)
+        let answers: Vec<CommandAnswer> = self.call(Method::POST, "/v1/commands", finish)?;
+        if answers.iter().any(|it| it.status == StatusCode::SERVICE_UNAVAILABLE) {
+            self.find_another_server();
+        }
+        Ok(answers)
     }
 }

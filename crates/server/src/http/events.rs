@@ -8,6 +8,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::events::{self, EventCursor, EventPage};
+use surefoot_node::status::Condition;
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
@@ -60,6 +61,10 @@ pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Ans
         }
         sleep(POLL_EVERY).await;
     };
+    // As a success, that would keep the reader here, while the other servers drop its events.
+    if answer.missing_shards == shards && is_cut_off(&hub).await {
+        return Err(Refusal::unavailable("this server is cut off from the others: ask another"));
+    }
     let shown = hub.translator.run_each(found, |game, event| {
         let events::Event { session, tick, index, world_time, game_version, bytes } = event;
         let event = game.show_event(session, game_version, &bytes);
@@ -68,6 +73,11 @@ pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Ans
     answer.events = shown.await.ok_or_else(Refusal::game_is_stuck)?;
     answer.cursor = hex::encode(postcard::to_stdvec(&cursor).expect("a cursor is plain data"));
     Ok(Json(answer))
+}
+
+async fn is_cut_off(hub: &Hub) -> bool {
+    let reports = hub.reports().await;
+    reports.is_none_or(|all| all.iter().any(|it| it.load.condition == Condition::CutOffFromPeers))
 }
 
 /// Asks each leader once, so that a shard without one holds up no other. It moves the cursor on.
