@@ -85,10 +85,9 @@ impl Up {
 
         let endpoint = configs[0].relays[0];
         let mut next = endpoint.port() + 1;
-        let (gateway, site) = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
-        let store_address = free_ports(&mut next, 1)?;
+        let mut port = || free_ports(&mut next, 1);
+        let (gateway, site, store_address, view) = (port()?, port()?, port()?, (port()?, port()?));
         configs.iter_mut().for_each(|it| it.store = StoreConfig::embedded(store_address));
-        let view = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
         let (kills, doomed) = mpsc::channel();
         let backend = Backend {
             cluster: client.clone(),
