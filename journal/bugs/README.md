@@ -239,12 +239,12 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | Bug | State |
 | --- | --- |
 | [`up-leaves-backend`](up-leaves-backend.md) | Mended |
-| [`dry-run-breaks-page`](dry-run-breaks-page.md) | Open |
-| [`tutorial-test-passes`](tutorial-test-passes.md) | Open |
-| [`page-hides-a-loss`](page-hides-a-loss.md) | Open |
-| [`dead-page-claims-results`](dead-page-claims-results.md) | Open |
-| [`page-gives-wrong-reasons`](page-gives-wrong-reasons.md) | Open |
-| [`second-tab-out-of-sight`](second-tab-out-of-sight.md) | Open |
+| [`dry-run-breaks-page`](dry-run-breaks-page.md) | Mended |
+| [`tutorial-test-passes`](tutorial-test-passes.md) | Mended |
+| [`page-hides-a-loss`](page-hides-a-loss.md) | Mended |
+| [`dead-page-claims-results`](dead-page-claims-results.md) | Mended |
+| [`page-gives-wrong-reasons`](page-gives-wrong-reasons.md) | Mended |
+| [`second-tab-out-of-sight`](second-tab-out-of-sight.md) | Mended |
 
 ### Others
 
@@ -313,6 +313,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restored-quarantine-ends-servers`](restored-quarantine-ends-servers.md) | Mended |
 | [`lease-answers-nobody`](lease-answers-nobody.md) | Mended |
 | [`forger-moves-source`](forger-moves-source.md) | Mended |
+| [`backend-stays-cut-off`](backend-stays-cut-off.md) | Mended |
 
 ## Found before `9f52cbd2`
 
