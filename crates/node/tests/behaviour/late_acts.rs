@@ -1,7 +1,7 @@
 //! What a leader may still do or say once it has closed, or has been deposed without knowing.
 
 use surefoot_client::{Ending, Status};
-use surefoot_game::SessionId;
+use surefoot_game::{SessionId, WorldTime};
 use surefoot_node::admin::{Act, Failure, Request, Response};
 use surefoot_wire::ShardId;
 
@@ -112,4 +112,26 @@ fn a_kick_that_is_repeated_after_a_loss_acts_again_whatever_its_key() {
         crate::restores::read(&mut cluster, session).unwrap().barred_before_unix_ms
     });
     assert!(bars[0] < bars[1]);
+}
+
+#[test]
+fn a_command_that_was_refused_for_an_offline_player_is_not_taken_after_its_login_at_any_leader() {
+    let (mut cluster, session) = (Cluster::playing(), OFFLINE);
+    let soon = cluster.unix_ms() / 10 + 6_000;
+    let command = |key, expires| Request::ExpiringCommand {
+        session,
+        key,
+        bytes: [0; _],
+        expires: WorldTime(expires),
+    };
+    let refused = Response::Failed(Failure::UnknownKey);
+    assert_eq!(answer(&mut cluster, command(1, soon)), refused);
+    cluster.stop(cluster.leader());
+    cluster.run(250);
+    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+    cluster.run(250);
+    assert_eq!(answer(&mut cluster, command(1, soon)), refused);
+    for another in [command(2, soon), command(1, soon + 1)] {
+        assert!(matches!(answer(&mut cluster, another), Response::Commanded(..)));
+    }
 }

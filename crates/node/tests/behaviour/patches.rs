@@ -169,6 +169,22 @@ fn going_back_before_the_world_has_opened_loses_nothing() {
 }
 
 #[test]
+fn a_stop_before_the_world_has_opened_saves_everybody_and_quarantines_nobody() {
+    let mut cluster = Cluster::playing();
+    close_and_settle(&mut cluster);
+    MIGRATION_PANICS_ON.set(Some(SessionId(0)));
+    switch(&mut cluster, 2);
+    cluster.servers.iter_mut().flat_map(|it| &mut it.worker).for_each(|it| it.close());
+    cluster.run(100);
+    assert_eq!(cluster.store.contents.rows().count(), 2);
+    switch(&mut cluster, 1);
+    set_patching(&mut cluster, false);
+    cluster.run(100);
+    let incidents = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });
+    assert_eq!(incidents, Response::Incidents(Vec::new()));
+}
+
+#[test]
 fn an_offline_player_and_its_pending_commands_come_from_any_version_back() {
     let mut cluster = Cluster::playing();
     command(&mut cluster, 1, 200);
