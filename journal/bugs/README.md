@@ -314,6 +314,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`lease-answers-nobody`](lease-answers-nobody.md) | Mended |
 | [`forger-moves-source`](forger-moves-source.md) | Mended |
 | [`backend-stays-cut-off`](backend-stays-cut-off.md) | Mended |
+| [`refused-command-lands-late`](refused-command-lands-late.md) | Mended |
+| [`stop-while-closed-quarantines`](stop-while-closed-quarantines.md) | Mended |
 
 ## Found before `9f52cbd2`
 
