@@ -44,7 +44,7 @@ Four rules were built together, and left the log's pacing as it was. They ended 
 - A login that has found its leader asks twice a second after its first 3 s.
 - A leader offers a carrier only after ten times the queue to that follower, or a second. Its own stalls do not count.
 
-They are not in the code. With them, seed 21 of `a_cluster_behind_policers_slows_down_and_moves_no_shard` moved a shard, and that was not traced.
+They are in the code now. At first, seed 21 of `a_cluster_behind_policers_slows_down_and_moves_no_shard` moved a shard with them. That was [a verdict that lapsed](shortage-without-queue.md#fix).
 
 Three real servers and their players shared four cores. Each cell is one run, on links at 80%, and has the inputs applied from 8 s after the trigger.
 
@@ -72,5 +72,3 @@ A cure makes a silent client's bytes fall below a slowed client's, and lets a fo
 ## Test
 
 [Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.
-
-The attempt is kept in the history as commits `9a428f37` and `cc94a08f`. They also have a fix of [`slow-frames-lose-all`](slow-frames-lose-all.md).

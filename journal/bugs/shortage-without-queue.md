@@ -35,6 +35,9 @@ To send more and less in turn, and compare what arrives, was not built. One work
 
 The first version counted only links with a proof of their own. But copies stop with the first proofs, so other links never got theirs, the level fell to 0 again and again, and 5 seeds of 400 failed.
 
+The verdict also lapsed when the one link with a proof lost nothing for 5 s, though the others went on losing. Workers were then calm, and balance moved a shard.
+So a policed worker now hands its verdict to each link that loses, unless rows of copies have overturned it there.
+
 ## Tests
 
 The simulator's `a_cluster_behind_policers_slows_down_and_moves_no_shard`, with the new option `--policed`. Of its first 100 seeds 67 failed before, and none does now.

@@ -53,6 +53,10 @@ pub(crate) struct Pipe {
     bytes: Usage,
     /// `None` while it is not throttled.
     bytes_per_s: Option<f64>,
+    /// What it carried in a second before the throttle began.
+    need: Option<f64>,
+    /// Whether all of a datagram must fit into the queue, so that small ones crowd large ones out.
+    pub needs_room: bool,
     free_at: Time,
     /// What a policer had saved up at `free_at`. `None` if the pipe queues instead.
     saved_bytes: Option<f64>,
@@ -114,9 +118,11 @@ impl Usage {
 }
 
 impl Pipe {
-    /// Leaves it this share of what it has been carrying, or lifts the limit.
+    /// Leaves it this share of what it carried while it had no limit, or lifts the limit.
     pub fn throttle(&mut self, now: Time, share: Option<f64>) {
-        self.bytes_per_s = share.map(|share| (share * self.bytes.per_second(now)).max(1_000.0));
+        let need = self.need.unwrap_or_else(|| self.bytes.per_second(now));
+        self.need = share.map(|_| need);
+        self.bytes_per_s = share.map(|share| (share * need).max(1_000.0));
     }
 
     /// The same, without a queue.
@@ -139,12 +145,12 @@ impl Pipe {
             self.bytes.add(now, bytes);
             return Some(now);
         }
-        if self.free_at - now > LONGEST_QUEUE {
+        let takes = Duration::from_secs_f64(self.bytes_per_s.map_or(0.0, |it| bytes as f64 / it));
+        if self.free_at - now + takes * self.needs_room.into() > LONGEST_QUEUE {
             return None;
         }
         self.bytes.add(now, bytes);
-        let takes_s = self.bytes_per_s.map_or(0.0, |rate| bytes as f64 / rate);
-        self.free_at = self.free_at.max(now) + Duration::from_secs_f64(takes_s);
+        self.free_at = self.free_at.max(now) + takes;
         Some(self.free_at)
     }
 }

@@ -15,6 +15,10 @@ use crate::world::{Event, World};
 const LEAST_PROMISED_SHARE: f64 = 0.75;
 const LONGEST_PAUSE_MS: f64 = 2_000.0;
 const ON_TIME_SHARE: f64 = 0.99;
+/// Tight links stay so for this long after play must have recovered on them.
+const TIGHT_FOR: Duration = Duration::from_secs(4);
+/// Slowed clients send several inputs at once, so a few fall on the other side of a second's end.
+const APPLIED_SHARE: f64 = 0.95;
 
 /// One shortage, drawn from the seed.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +33,8 @@ pub(crate) struct Shortage {
     lasts: Duration,
     /// Whether a server also crashes in the middle of it.
     crash: bool,
+    /// The share that is left to each server afterwards, if the limit is not lifted at once.
+    afterwards: Option<f64>,
 }
 
 impl Shortage {
@@ -45,6 +51,7 @@ impl Shortage {
             begins: rng.millis(2_500..=3_000),
             lasts: rng.millis(2_000..=5_000),
             crash: share == 0.9 && rng.chance(0.5),
+            afterwards: None,
         }
     }
 
@@ -60,24 +67,52 @@ impl Shortage {
         Shortage { resource, share, servers, lasts, crash: true, ..self }
     }
 
+    /// All `servers` may receive far too little, and then just enough to play.
+    pub fn on_tight_links(self, servers: u16, rng: &mut Rng) -> Shortage {
+        let is_policed = matches!(self.resource, Resource::PolicedIn | Resource::PolicedOut);
+        Shortage {
+            resource: if is_policed { Resource::PolicedIn } else { Resource::NetworkIn },
+            share: rng.one_of([0.02, 0.1, 0.25, 0.25, 0.4]),
+            servers,
+            // A new client repeats its inputs more often, which is not what it needs later.
+            begins: self.begins + Duration::from_secs(5),
+            lasts: rng.millis(1_000..=8_000),
+            crash: false,
+            afterwards: Some(rng.one_of([0.8, 1.1])),
+        }
+    }
+
     fn is_promised(&self) -> bool {
         self.share >= LEAST_PROMISED_SHARE
     }
 
-    /// When inputs must be on time again.
+    /// When play must have recovered.
     fn recovered_by(&self) -> Duration {
         self.begins + self.lasts + Duration::from_secs(if self.is_promised() { 3 } else { 5 })
     }
 
+    /// When the last limit is lifted.
+    fn lifted_at(&self) -> Duration {
+        self.afterwards.map_or(self.begins + self.lasts, |_| self.recovered_by() + TIGHT_FOR)
+    }
+
+    /// When inputs must be on time again. On a tight link, they may be slowed down.
+    fn on_time_by(&self) -> Duration {
+        self.recovered_by().max(self.lifted_at() + Duration::from_secs(3))
+    }
+
     /// How long the players play: a whole second after that, to be judged.
     pub fn play_for(&self) -> Duration {
-        Duration::from_secs(self.recovered_by().as_secs() + 2)
+        Duration::from_secs(self.on_time_by().as_secs() + 2)
     }
 
     fn script(&self) -> Script {
         let hit = (0..self.servers).map(ServerId).flat_map(|server| {
             let throttle = |share| Act::Throttle(server, self.resource, share);
-            [(self.begins, throttle(Some(self.share))), (self.begins + self.lasts, throttle(None))]
+            let eased = self.afterwards.map(|it| (self.begins + self.lasts, throttle(Some(it))));
+            [(self.begins, throttle(Some(self.share))), (self.lifted_at(), throttle(None))]
+                .into_iter()
+                .chain(eased)
         });
         let crash = (self.begins + self.lasts / 2, Act::Crash(ServerId(0)));
         hit.chain(self.crash.then_some(crash)).collect()
@@ -94,7 +129,9 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn throttle(&mut self, id: ServerId, resource: Resource, share: Option<f64>) {
+        let is_tight = self.plan.shortage.is_some_and(|it| it.afterwards.is_some());
         let (now, server) = (self.now, self.server(id));
+        server.inward.needs_room = is_tight;
         match resource {
             Resource::NetworkOut => server.outward.throttle(now, share),
             Resource::NetworkIn => server.inward.throttle(now, share),
@@ -142,7 +179,19 @@ impl<G: Playtest> World<G> {
                 self.breach("T6", detail);
             }
         }
-        let second = shortage.recovered_by().as_secs() as usize + 1;
+        if shortage.afterwards.is_some() {
+            let first = shortage.recovered_by().as_secs() as usize;
+            let percent = |second: usize| {
+                let applied = report.seconds.get(second).map_or(0, |it| it.inputs_applied);
+                applied as f64 / f64::from(self.plan.players)
+            };
+            let judged = first..shortage.lifted_at().as_secs() as usize;
+            let mean = judged.clone().map(percent).sum::<f64>() / judged.len() as f64;
+            if mean < 100.0 * APPLIED_SHARE {
+                self.breach("T6", format!("{mean:.0}% of inputs applied from second {first}"));
+            }
+        }
+        let second = shortage.on_time_by().as_secs() as usize + 1;
         let on_time = report.seconds.get(second).and_then(|it| it.on_time_share).unwrap_or(0.0);
         if on_time < ON_TIME_SHARE {
             self.breach("T6", format!("{:.1}% on time in second {second}", 100.0 * on_time));

@@ -125,6 +125,12 @@ fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
 }
 
 #[test]
+fn play_recovers_from_a_deep_shortage_on_links_with_little_to_spare() {
+    let story = Some(Story::Shortage);
+    check(Fixed { story, tight_links: true, servers: Some(3), ..Fixed::default() }, 0..12);
+}
+
+#[test]
 fn a_cluster_behind_policers_slows_down_and_moves_no_shard() {
     check(Fixed { story: Some(Story::Shortage), policed: true, ..Fixed::default() }, 0..40);
 }

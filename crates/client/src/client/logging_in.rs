@@ -26,6 +26,7 @@ impl<G: Game> Client<G> {
         endpoints.sort_by_key(|it| Some(*it) != challenger);
         let mut login = Login::new(now, endpoints, &mut self.entropy);
         login.follows_cookie = self.login.as_deref().is_some_and(Login::is_committed);
+        login.follows_overload = self.round_trip.skipped_ticks > 0;
         login.silent_leader = self.connection.as_ref().and_then(|it| it.silent_owner(now));
         login.resumes = self.last_login.as_deref().map(|(_, stamp)| *stamp);
         self.login.iter().for_each(|old| login.continue_search(old));
@@ -128,6 +129,7 @@ impl<G: Game> Client<G> {
                     Connection::new(now, uplink, (route, address), relays, login.round_trip);
                 connection.welcomed_by(from);
                 connection.repeats.input_bytes = size_of::<G::Input>() as u64;
+                connection.repeats.is_slowed = self.round_trip.skipped_ticks > 0;
                 self.connection = Some(connection);
                 self.drop_login();
                 on_event(Event::Joined);

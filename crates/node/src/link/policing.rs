@@ -24,6 +24,8 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 pub(super) struct Policing {
     pub is_detected: bool,
     evidence: u8,
+    /// Whether rows have overturned a verdict on this loss.
+    is_acquitted: bool,
     /// Whether the first copy of the present row has come, and its last has not.
     awaits_last: bool,
     suspected_until: Time,
@@ -49,8 +51,18 @@ impl Policing {
     pub fn note_last_copy(&mut self, now: Time) {
         if !std::mem::take(&mut self.awaits_last) {
             self.evidence = self.evidence.saturating_sub(CONTRARY_EVIDENCE);
-            self.is_detected &= self.evidence > 0;
+            if self.is_detected && self.evidence == 0 {
+                (self.is_detected, self.is_acquitted) = (false, true);
+            }
             self.noisy_until = now + SUSPECTED_FOR;
+        }
+    }
+
+    /// Another link of this worker has the proof. Copies have stopped since, so this one would never
+    /// get its own, and the shortage would be forgotten whenever that one link was spared for a while.
+    pub fn share_verdict(&mut self) {
+        if !self.is_detected && !self.is_acquitted {
+            (self.is_detected, self.evidence) = (true, self.evidence.max(CONTRARY_EVIDENCE));
         }
     }
 

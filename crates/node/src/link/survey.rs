@@ -81,6 +81,8 @@ pub(super) struct Traffic {
     suspect: usize,
     losing: usize,
     is_any_policed: bool,
+    /// Whether this worker's own count of rows shows a policer on some link.
+    pub has_proof: bool,
 }
 
 impl Traffic {
@@ -90,6 +92,7 @@ impl Traffic {
         let bytes = std::mem::take(&mut link.traffic);
         self.all += bytes;
         self.is_any_policed |= link.is_policed();
+        self.has_proof |= link.repetition.policing.is_detected;
         // Copies stop once one link is found to be policed, so the others may never be.
         self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
         self.losing += bytes * usize::from(link.loses_any());

@@ -71,9 +71,10 @@ impl ClientPath {
         self.complaints.is_some_and(|(_, last)| now - last < COMPLAINT_LIFE)
     }
 
-    /// Returns for how long the complaints have gone on.
-    pub fn note_complaint(&mut self, now: Time) -> Duration {
-        let first = self.complaints.filter(|_| self.has_complained(now)).map_or(now, |it| it.0);
+    /// Returns for how long the complaints have gone on since the last that `is_our_fault`.
+    pub fn note_complaint(&mut self, now: Time, is_our_fault: bool) -> Duration {
+        let goes_on = self.has_complained(now) && !is_our_fault;
+        let first = self.complaints.filter(|_| goes_on).map_or(now, |it| it.0);
         self.complaints = Some((first, now));
         now - first
     }

@@ -21,10 +21,15 @@ use crate::counters::{Count, Dropped};
 use crate::map::Peer;
 use crate::outbox::PlayerAddress;
 use crate::state::entry::Change;
+use crate::tuning::TARGET_DELAY;
 
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
+/// A queue between the servers holds replies up, and carried packets would add to that very queue. So a
+/// complaint must also outlast it so many times, up to what T3 leaves room for.
+const QUEUES_BEFORE_DETOUR: u32 = 10;
+const LONGEST_WAIT_FOR_DETOUR: Duration = Duration::from_secs(1);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
 pub const MOST_OUTRUN: u32 = 128;
 
@@ -48,9 +53,15 @@ pub fn handle_complaint<G: Game>(
         return;
     };
     let now = serving.cx.env.now;
-    let lasted = serving.local(slot).path.note_complaint(now);
-    let Some(detour) = detour.filter(|_| lasted >= DETOUR_AFTER) else { return };
-    invite(serving, slot, detour, &connection.key);
+    let is_our_fault = serving.is_stalled();
+    let lasted = serving.local(slot).path.note_complaint(now, is_our_fault);
+    let Some(detour) = detour else { return };
+    let carrier = detour.carrier.and_then(|it| serving.cx.view().latest(it));
+    let queued = carrier.map_or(Duration::ZERO, |it| serving.cx.io.links.rtt(it).queued());
+    let wait = DETOUR_AFTER + QUEUES_BEFORE_DETOUR * queued.saturating_sub(TARGET_DELAY);
+    if lasted >= wait.min(LONGEST_WAIT_FOR_DETOUR) {
+        invite(serving, slot, detour, &connection.key);
+    }
 }
 
 fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress, key: &Key) {

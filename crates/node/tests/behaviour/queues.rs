@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use crate::cluster::{Cluster, Datagram, SERVERS};
+use surefoot_node::counters::Count;
+
+use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::lasting_faults::SECOND;
 use crate::overload::load;
 
@@ -29,4 +31,18 @@ fn a_path_that_stays_longer_slows_nobody_down_for_good() {
     cluster.run(100);
     Delay::of(1).run(&mut cluster, 20 * SECOND);
     assert!((0..SERVERS).all(|it| load(&cluster, it).level == 0));
+}
+
+#[test]
+fn behind_a_queue_a_short_silence_gets_no_player_carried_but_a_cut_does() {
+    let (mut cluster, mut delay) = (Cluster::playing(), Delay::of(6));
+    cluster.run(200);
+    delay.run(&mut cluster, 2 * SECOND);
+    let leader = ports(cluster.leader()).players;
+    cluster.players[0].deaf_to.push(leader);
+    delay.run(&mut cluster, 7 * SECOND / 10);
+    assert_eq!(cluster.count(Count::AddressChanges), 0);
+    let before = cluster.confirmed(0);
+    delay.run(&mut cluster, 12 * SECOND / 10);
+    assert!(cluster.confirmed(0) > before);
 }

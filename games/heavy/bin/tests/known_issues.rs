@@ -33,3 +33,16 @@ fn a_crash_while_the_network_is_short_pauses_nobody_for_long() {
         assert!(pauses.iter().all(|ms| *ms <= 2_000), "crash-in-a-shortage: {pauses:?} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "collapse-outlives-cause")]
+fn play_with_large_inputs_recovers_in_time_on_links_with_little_to_spare() {
+    for first in (0..40).step_by(4) {
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_heavy-lab"));
+        lab.args("sim --story shortage --tight-links --servers 3 --seeds".split(' '));
+        let output = lab.arg(format!("{first}..{}", first + 4)).output().unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(report.contains("seeds that failed"), "{report}");
+        assert!(!report.contains(" broke T"), "collapse-outlives-cause: {report}");
+    }
+}
