@@ -173,7 +173,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | Bug | State |
 | --- | --- |
 | [`collapse-outlives-cause`](collapse-outlives-cause.md) | Open |
-| [`slow-frames-lose-all`](slow-frames-lose-all.md) | Open |
+| [`slow-frames-lose-all`](slow-frames-lose-all.md) | Mended |
 | [`sync-standby-not-promoted`](sync-standby-not-promoted.md) | Mended |
 | [`loop-in-system-calls`](loop-in-system-calls.md) | Mended |
 | [`cannot-save-keeps-shards`](cannot-save-keeps-shards.md) | Mended |
