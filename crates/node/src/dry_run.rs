@@ -3,6 +3,7 @@
 use surefoot_game::bytemuck::pod_read_unaligned;
 use surefoot_game::{Game, SessionId};
 
+use crate::admin::Player;
 use crate::guard::Guard;
 use crate::incident::{Call, Incident};
 use crate::map::Cluster;
@@ -23,6 +24,15 @@ impl<G: Game> SavedPlayer<G> {
         let mut session = Session::tombstone(id);
         session.set_state_bytes((version < patched.game.version).then_some(version), state).ok()?;
         Some(SavedPlayer(session))
+    }
+
+    /// The same for a player in a leader's memory, with its pending commands.
+    pub fn resident(player: &Player, version: u32, patched: &Cluster) -> Option<Self> {
+        let mut saved = SavedPlayer::online(player.session, version, &player.state, patched)?;
+        if let Some(commands) = &player.commands {
+            saved.0.change_commands(|log| log.pending.clone_from(&commands.pending));
+        }
+        Some(saved)
     }
 
     /// Who it is.

@@ -382,7 +382,7 @@ impl AdminClient {
         self.call(Method::GET, path, |it| it)
     }
 
-    fn post<T: DeserializeOwned>(
+    pub(crate) fn post<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl Serialize,

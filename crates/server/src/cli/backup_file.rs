@@ -37,16 +37,29 @@ pub struct World {
     seed: u64,
     /// The first backups had none.
     pub identity: Option<Identity>,
+    /// The builds that have made all of its states: none if the game was patched. Earlier releases do not say.
+    made_by: Option<BTreeSet<String>>,
 }
 
 impl From<&ClusterStatus> for World {
     fn from(status: &ClusterStatus) -> World {
         let (game, identity) = (status.game.clone(), Some(status.identity));
-        World { game, version: status.game_version, seed: status.world_seed, identity }
+        let made_by = status.builds.values().filter(|_| status.patches == 0).cloned().collect();
+        let (version, seed) = (status.game_version, status.world_seed);
+        World { game, version, seed, identity, made_by: Some(made_by) }
     }
 }
 
 impl World {
+    /// Whether the running cluster's own rules have made every state, so that none needs validating.
+    /// The identity alone does not tell: a build can change `validate`, and leave that as it was.
+    pub fn is_made_by(&self, status: &ClusterStatus) -> bool {
+        let has_run = |builds: &BTreeSet<_>| status.builds.values().any(|it| builds.contains(it));
+        status.patches == 0
+            && self.identity == Some(status.identity)
+            && self.made_by.as_ref().is_none_or(has_run)
+    }
+
     /// Checks that states of these sizes, from this world, mean the same in the running cluster, or
     /// can be migrated there. If a patch could have led from this world to the cluster's,
     /// `is_ours` says whether one has.

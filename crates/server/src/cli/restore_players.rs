@@ -26,9 +26,7 @@ pub fn try_all(
         let (mut players, _) = chunk?.parse()?;
         // One who was in quarantine must come back all the same.
         players.retain(|it| {
-            // A patch can change `validate`, and leave the identity as it was.
-            let is_of_this_game = status.patches == 0
-                && world.identity == Some(status.identity)
+            let is_of_this_game = world.is_made_by(status)
                 && it.game_version.is_none_or(|version| version == world.version);
             !(it.deleted || it.quarantined || is_of_this_game)
         });

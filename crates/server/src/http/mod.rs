@@ -115,6 +115,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(patch::REHEARSAL_PATH, post(patch::rehearse))
+        .route(patch::RESIDENTS_PATH, post(patch::residents))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(witnesses::WITNESS_PATH, post(facts::witness))
         .route(loans::LOAN_PATH, post(facts::lend))

@@ -7,7 +7,10 @@ use axum::extract::State;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use surefoot_coordinator::{ClusterRecord, Stage};
+use surefoot_game::SessionId;
+use surefoot_node::admin::{Player, Request, Response};
 use surefoot_node::map::{Incarnation, ServerId};
+use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 
 use super::{Answer, Refusal, Shared};
@@ -16,6 +19,7 @@ use crate::staging::Release;
 
 pub const PROGRESS_PATH: &str = "/internal/patch";
 pub const REHEARSAL_PATH: &str = "/internal/patch/rehearsal";
+pub const RESIDENTS_PATH: &str = "/internal/patch/residents";
 
 /// A later release of Surefoot reads this from an earlier one, so fields may only be added.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +74,20 @@ fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
 pub async fn rehearse(State(hub): Shared, release: String) -> Answer<Json<Option<String>>> {
     let outcome = spawn_blocking(move || hub.config.staging().rehearse(&release)).await;
     Ok(Json(outcome.map_err(Refusal::unavailable)?.err().map(|why| format!("{why:#}"))))
+}
+
+/// The next page of a shard's players in memory, whose rows in the store may be old.
+pub async fn residents(
+    State(hub): Shared,
+    Json((shard, after)): Json<(ShardId, Option<SessionId>)>,
+) -> Answer<Json<Vec<Player>>> {
+    if shard.0 >= hub.cluster.shards {
+        return Err(Refusal::not_found(format!("there are {} shards", hub.cluster.shards)));
+    }
+    match hub.ask_one(Request::Residents { shard, after }).await? {
+        Response::Players(players) => Ok(Json(players)),
+        other => Err(Refusal::unexpected(&other)),
+    }
 }
 
 /// How many players the store has in each version of the game.

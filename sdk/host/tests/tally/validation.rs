@@ -2,8 +2,8 @@
 
 use surefoot::server::api::{Page, Player, Restore};
 
-use crate::studio::wait_until;
-use crate::world::{FAR, Fault, NARROW, PLAYER, World};
+use crate::studio::{Studio, wait_until};
+use crate::world::{Build, FAR, Fault, NARROW, PLAYER, World};
 
 #[test]
 fn the_dry_run_tries_a_build_in_which_only_the_migration_differs() {
@@ -24,6 +24,35 @@ fn a_patch_that_is_taken_back_has_quarantined_nobody() {
     assert!(printed.contains("Player 1 fails"), "{printed}");
     world.patch(&world.first, &[], 0);
     assert!(world.visit(&world.first));
+}
+
+#[test]
+fn a_third_build_is_tried_on_those_who_were_online_when_the_world_closed() {
+    let world = World::new();
+    let playing = world.first.play(&world.admin);
+    world.send(FAR, Fault::None);
+    wait_until("it has moved", || {
+        let player = world.admin.player(PLAYER).unwrap().unwrap();
+        player.commands.is_some_and(|it| it.pending.is_empty())
+    });
+    world.patch(&world.build("-DVERSION=2"), &["--keep-closed"], 0);
+    drop(playing);
+    let printed = world.patch(&world.build(&format!("-DVERSION=2 {NARROW}")), &[], 1);
+    assert!(printed.contains("Player 1 fails"), "{printed}");
+    world.patch(&world.build("-DVERSION=3"), &[], 0);
+}
+
+#[test]
+fn a_new_cluster_of_a_stricter_build_refuses_an_earlier_builds_backup() {
+    let mut world = World::new();
+    world.walk(FAR);
+    let backup = world.studio.path("all.jsonl");
+    world.cli(&world.first, &format!("backup {}", backup.display()), 0);
+    world.studio.stop();
+    let studio = Studio::new();
+    let new = World::of(Build::new(&studio, NARROW), studio);
+    let printed = new.cli(&new.first, &format!("restore {}", backup.display()), 1);
+    assert!(printed.contains("Player 1 could not play"), "{printed}");
 }
 
 #[test]

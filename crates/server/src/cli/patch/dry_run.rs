@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use surefoot_game::{Game, Loaded, SessionId};
+use surefoot_node::admin::Player;
 use surefoot_node::dry_run::SavedPlayer;
 use surefoot_node::incident::{Cause, Incident};
 use surefoot_node::map::Cluster;
@@ -17,6 +18,7 @@ use super::fleet::Fleet;
 use crate::api::Subscription;
 use crate::cli::tester::Tester;
 use crate::cli::{show_progress, summary};
+use crate::http::patch::RESIDENTS_PATH;
 
 /// Each has a connection to the store, which logins need meanwhile.
 const READERS: usize = 4;
@@ -40,14 +42,14 @@ pub struct Failure {
 /// A saved player and its version, or `None` in its place if it cannot be read.
 type Found<G> = (SessionId, u32, Option<SavedPlayer<G>>);
 
-pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, with_online: bool) -> Result<Findings> {
+pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, is_open: bool) -> Result<Findings> {
     crate::serve::process::abort_on_panic();
     let running = fleet.record()?.cluster;
     let patched = Cluster { game: game.identity(), ..running.clone() };
     let (mut findings, mut online) = (Findings::default(), BTreeSet::new());
     let (mut tester, round) = (Tester::start(game.shared())?, fleet.ask_all());
     // One that is cut off goes by an old map, and would call its former shards missing.
-    for member in &fleet.members_in(&round, |it| with_online && round.leads(it.server)) {
+    for member in &fleet.members_in(&round, |it| is_open && round.leads(it.server)) {
         let wanted = Subscription {
             local: Some(true),
             state: Some(true),
@@ -67,6 +69,11 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, with_online: bool) -> Resul
         });
         findings.try_all(&mut tester, players)?;
     }
+    if !is_open {
+        online = try_residents(&mut findings, &mut tester, fleet, &running, &patched).context(
+            "cannot try those who were online when the world closed: patch back to the old build first",
+        )?;
+    }
     let next_shard = AtomicU32::new(0);
     let read = || try_stored(game, fleet, &patched, &online, &next_shard);
     std::thread::scope(|scope| {
@@ -76,6 +83,33 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, with_online: bool) -> Resul
         findings.failures.sort_by_key(|it| it.incident.session);
         Ok(findings)
     })
+}
+
+/// A closed world has no feed, and has not written its players to the store. Returns who they are.
+fn try_residents<G: Game>(
+    findings: &mut Findings,
+    tester: &mut Tester<G>,
+    fleet: &Fleet,
+    running: &Cluster,
+    patched: &Cluster,
+) -> Result<BTreeSet<SessionId>> {
+    let (client, mut tried) = (fleet.client()?, BTreeSet::new());
+    for shard in (0..running.shards).map(ShardId) {
+        let mut after = None;
+        loop {
+            fleet.check_not_stopped()?;
+            let page: Vec<Player> = client.post(RESIDENTS_PATH, &(shard, after))?;
+            let Some(last) = page.last() else { break };
+            after = Some(last.session);
+            tried.extend(page.iter().map(|it| it.session));
+            let read = |it: &Player| {
+                let version = it.earlier_version.unwrap_or(running.game.version);
+                (it.session, version, SavedPlayer::resident(it, version, patched))
+            };
+            findings.try_all(tester, page.iter().filter(|it| !it.state.is_empty()).map(read))?;
+        }
+    }
+    Ok(tried)
 }
 
 /// Takes shards in turn with the other readers. An `online` player's row is about to be replaced.
