@@ -316,6 +316,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`backend-stays-cut-off`](backend-stays-cut-off.md) | Mended |
 | [`refused-command-lands-late`](refused-command-lands-late.md) | Mended |
 | [`stop-while-closed-quarantines`](stop-while-closed-quarantines.md) | Mended |
+| [`closed-patch-skips-online`](closed-patch-skips-online.md) | Mended |
+| [`new-cluster-skips-validate`](new-cluster-skips-validate.md) | Mended |
 
 ## Found before `9f52cbd2`
 
