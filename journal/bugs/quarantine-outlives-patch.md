@@ -26,7 +26,7 @@ A patch that gives up or is cut short.
 
 The check only keeps its findings in the coordinator, under the name of the release. The run that opens that release turns them into crash reports, just before it opens the world.
 
-A patch that gives up has therefore quarantined nobody. One that is killed between those two writes, and then taken back, leaves players to release.
+A patch that gives up has therefore quarantined nobody. One that is killed between those two writes was [`cut-patch-keeps-quarantine`](cut-patch-keeps-quarantine.md).
 
 ## Tests
 

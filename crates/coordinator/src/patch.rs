@@ -192,11 +192,10 @@ impl Coordinator {
         self.set(PLANNED_QUARANTINE_KEY, &(release, incidents))
     }
 
-    /// Those that were kept for this release.
-    pub fn planned_quarantine(&self, release: &str) -> Result<Vec<Incident>> {
-        let Some(entry) = self.kv.get(PLANNED_QUARANTINE_KEY) else { return Ok(Vec::new()) };
-        let (planned_for, incidents): (String, _) = serde_json::from_str(&entry.value)?;
-        Ok(if planned_for == release { incidents } else { Vec::new() })
+    /// The release for which failures were last kept, and those.
+    pub fn planned_quarantine(&self) -> Result<(String, Vec<Incident>)> {
+        let entry = self.kv.get(PLANNED_QUARANTINE_KEY);
+        Ok(entry.map(|it| serde_json::from_str(&it.value)).transpose()?.unwrap_or_default())
     }
 
     /// Notes that `ours` is the first build to serve in this cluster, unless another was.

@@ -27,6 +27,20 @@ fn a_patch_that_is_taken_back_has_quarantined_nobody() {
 }
 
 #[test]
+fn nor_has_one_that_was_cut_short_between_its_reports_and_its_opening() {
+    let world = World::new();
+    world.walk(FAR);
+    world.patch(&world.build(NARROW), &["--quarantine", "--keep-closed"], 0);
+    let config = surefoot_coordinator::Config::embedded(world.studio.path("coordinator"));
+    let coordinator = surefoot_coordinator::Coordinator::connect(&config, None).unwrap();
+    let (_, planned) = coordinator.planned_quarantine().unwrap();
+    let (by, last) = coordinator.read(|map| (*map.members.keys().next().unwrap(), map.last_report));
+    coordinator.report_crash(by, last, &planned[0]).unwrap();
+    world.patch(&world.first, &[], 0);
+    assert!(world.visit(&world.first));
+}
+
+#[test]
 fn a_third_build_is_tried_on_those_who_were_online_when_the_world_closed() {
     let world = World::new();
     let playing = world.first.play(&world.admin);

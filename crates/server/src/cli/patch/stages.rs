@@ -72,6 +72,7 @@ pub fn run(
     };
     let is_running = run.is_running();
     if is_running && *run.record.stage() == Stage::Open && !choices.dry_run {
+        run.close_plan()?;
         return say("The cluster runs this build already, and the world is open.");
     }
     let is_checked = is_running || *run.record.stage() == Stage::ClosedFor(ours.name());
@@ -234,12 +235,33 @@ impl Run<'_> {
 
     fn quarantine_as_planned(&self) -> Result<()> {
         let (coordinator, name) = (&self.fleet.coordinator, self.ours.name());
-        let planned = coordinator.planned_quarantine(&name)?;
+        let (planned_for, planned) = coordinator.planned_quarantine()?;
+        if planned_for != name || planned.is_empty() {
+            return Ok(());
+        }
         for incident in &planned {
             let last = coordinator.read(|map| map.last_report);
             coordinator.report_crash(ServerId(u16::MAX), last, incident)?;
         }
-        if planned.is_empty() { Ok(()) } else { coordinator.plan_quarantine(&name, &[]) }
+        Ok(())
+    }
+
+    /// For an open world. Another release's patch may have been cut short between its reports and its opening.
+    fn close_plan(&self) -> Result<()> {
+        let (coordinator, name) = (&self.fleet.coordinator, self.ours.name());
+        let (planned_for, planned) = coordinator.planned_quarantine()?;
+        if planned.is_empty() {
+            return Ok(());
+        } else if planned_for != name {
+            let client = self.fleet.client()?;
+            for held in self.fleet.retry(SERVED_WITHIN, || Ok(client.quarantine()?))? {
+                let failure = (held.session, held.call, &held.message);
+                if planned.iter().any(|it| (it.session, it.call, &it.message) == failure) {
+                    client.release(held.session, Default::default())?;
+                }
+            }
+        }
+        coordinator.plan_quarantine(&name, &[])
     }
 
     fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
@@ -282,7 +304,8 @@ impl Run<'_> {
         }
         self.write(Stage::Open, false)?;
         self.report("The world is open.")?;
-        self.await_stragglers()
+        self.await_stragglers()?;
+        self.close_plan()
     }
 
     /// The world opens as soon as every shard is served. But the operator's next command may ask any server.
