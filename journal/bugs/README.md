@@ -318,6 +318,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`stop-while-closed-quarantines`](stop-while-closed-quarantines.md) | Mended |
 | [`closed-patch-skips-online`](closed-patch-skips-online.md) | Mended |
 | [`new-cluster-skips-validate`](new-cluster-skips-validate.md) | Mended |
+| [`cut-patch-keeps-quarantine`](cut-patch-keeps-quarantine.md) | Mended |
 
 ## Found before `9f52cbd2`
 
