@@ -36,3 +36,20 @@ Those three are losses and wrong answers, so we went back to the fourth option. 
 - **Rules in C** export a variable, which a server fills with a function. A new field in the table of rules was rejected: it raises the ABI's version, so every client would have to be rebuilt, though only servers listen.
 
 "Emit, then put the state back" and "emit, then respawn" are the same writes if the count was 0. One of them had to give way. The guide had always said that an emitted event is delivered, and never that one can be taken back.
+
+## Marks that rules can bear
+
+Three marks in turn crashed sound rules in C: a higher count, an erased event, and an event that was off by one. We looked for a design with no trial at all.
+
+There is none that keeps a respawn's events. Take rules whose respawn emits what the last one did, and others that do the same to the rest of the state and leave the field alone. They are one function on every state that either can reach. So an engine must show them another state, or treat them alike.
+
+| Option | Why not |
+| --- | --- |
+| No trial, and a gap wherever a reset is possible | That is every step of a player with 1 to `N` events, so sound rules would always have gaps |
+| No trial, and a gap if the state looks reset | The ordinary respawn loses its events again, and a sound one gets a false gap |
+| The trial in a process of its own | A round trip over a socket took 14 µs on one core, 29 µs beside a busy loop, and 80 µs between cores, in one run each. That is many times what an input costs |
+| Catch the trial's crash, and go on | A server with confirmed data would run on after foreign code had used a wild pointer |
+| Watch the writes, by page protection | Other fields share the page, so each step would fault. And `*state = copy` writes the field without resetting it |
+| **Mark with real events only, and change no event until the rules have reset** | Some respawns are missed until then. They are a gap if they zero most of the state |
+
+The mark for rules that have not reset is a copy of one of their events in the last slot, while the count has yet to reach that. A respawn by `memset` or by assignment wipes it. Rules in Rust cannot read their ring, so any mark will do.

@@ -2,13 +2,16 @@
 
 mod finding;
 mod listener;
+mod resets;
 
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned, try_pod_read_unaligned};
 use serde::{Serialize, Serializer};
 
+pub use self::finding::FoundEvents;
 pub use self::listener::EventListener;
+pub use self::resets::ResetWatch;
 
 /// The largest event.
 pub const MAX_EVENT_BYTES: usize = 64;
@@ -41,6 +44,8 @@ pub struct EventsLayout {
     pub event_bytes: usize,
     /// Whether the game tells the [`EventListener`] of each. Otherwise they are inferred from the states.
     pub is_announced: bool,
+    /// Whether the game has no way to read an event that it has emitted, as with [`Events`].
+    pub is_opaque: bool,
     /// Shows an event to the backend, if the game can.
     pub to_json: fn(&[u8]) -> Option<serde_json::Value>,
 }
@@ -50,7 +55,14 @@ impl<E: Pod, const N: usize> Events<E, N> {
     /// events, the earliest are dropped, and the backend is told of a gap.
     #[inline]
     pub fn emit(&mut self, event: E) {
-        EventListener::announce(std::ptr::from_ref(self).addr(), self.count, bytes_of(&event));
+        let ring =
+            |most: usize| &bytes_of(self)[size_of::<u64>()..][..most.min(size_of::<[E; N]>())];
+        EventListener::announce(
+            std::ptr::from_ref(self).addr(),
+            self.count,
+            bytes_of(&event),
+            ring,
+        );
         self.ring[(self.count % N as u64) as usize] = event;
         self.count = self.count.wrapping_add(1);
     }
@@ -86,6 +98,7 @@ impl EventsLayout {
             slots: N,
             event_bytes: size_of::<E>(),
             is_announced: true,
+            is_opaque: true,
             to_json: |bytes| serde_json::to_value(try_pod_read_unaligned::<E>(bytes).ok()?).ok(),
         }
     }

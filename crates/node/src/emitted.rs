@@ -2,7 +2,7 @@
 //! calls, since the next one may reset the player.
 
 use smallvec::SmallVec;
-use surefoot_game::{Game, SessionId};
+use surefoot_game::{FoundEvents, Game, ResetWatch, SessionId};
 
 use crate::guard::Guard;
 use crate::incident::Call;
@@ -14,6 +14,8 @@ const MOST_SKIPPED_TO: u64 = 1 << 31;
 pub(crate) struct Emitted {
     /// Each with its index. One that is skipped was overwritten.
     pub events: Vec<(u32, SmallVec<[u8; 16]>)>,
+    /// Whether a reset may have hidden others.
+    pub is_unsure: bool,
 }
 
 impl Emitted {
@@ -21,14 +23,16 @@ impl Emitted {
     /// again, on a copy.
     pub fn collect<G: Game>(
         &mut self,
-        (game, guard): (&G, &Guard),
+        (game, guard, watch): (&G, &Guard, &mut ResetWatch),
         (session, call): (SessionId, Call),
         (before, after): (&G::State, &G::State),
         callback: impl Fn(&mut G::State),
     ) {
         let Some(layout) = game.events() else { return };
         let repeat = |state: &mut _| guard.run_uncharged(session, call, || callback(state)).is_ok();
-        let Some((overwritten, kept)) = layout.emitted(before, after, repeat) else { return };
+        let Some(found) = layout.emitted(watch, (before, after), repeat) else { return };
+        let FoundEvents { overwritten, kept, is_unsure } = found;
+        self.is_unsure |= is_unsure;
         let next = self.events.last().map_or(0, |(index, _)| index + 1);
         let first = next.max(overwritten.saturating_add(next.into()).min(MOST_SKIPPED_TO) as u32);
         self.events.extend((first..).zip(kept.into_iter().map(SmallVec::from)));

@@ -24,6 +24,12 @@ pub struct Event {
     pub bytes: SmallVec<[u8; 16]>,
 }
 
+impl Event {
+    /// The index of a stand-in for events that its step may have hidden. It comes after the step's
+    /// others, and a backend is told of it as one that was dropped.
+    pub(crate) const GAP_INDEX: u32 = u32::MAX;
+}
+
 /// A place in one shard's events. The default is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventCursor {
@@ -38,7 +44,7 @@ pub struct EventCursor {
 pub struct EventPage {
     /// In the order of their steps.
     pub events: Vec<Event>,
-    /// How many were dropped among or before these, for want of room.
+    /// How many were dropped among or before these, or may have been hidden by a reset.
     pub dropped: u64,
     /// Whether an accepted loss or a restore may have taken others.
     pub follows_loss: bool,

@@ -91,6 +91,7 @@ mod tests {
             slots: 1,
             event_bytes: 1,
             is_announced: false,
+            is_opaque: false,
             to_json: |_| None,
         };
         let (session, state) = (SessionId(1), [1, 0, 0, 0, 0, 0, 0, 0, 7]);

@@ -1,12 +1,21 @@
 //! Which events a step or a command has emitted, given that it may also have reset the field.
 
-use bytemuck::{Pod, bytes_of, bytes_of_mut};
+use bytemuck::{Pod, bytes_of};
 
 use super::EventsLayout;
 use super::listener::{self, Emit, EventListener};
+use super::resets::{Call, ResetWatch, is_blank};
 
-/// How many of a call's first events had no room, and the others.
-type Found = (u64, Vec<Vec<u8>>);
+/// What one step or command has emitted.
+#[derive(Debug, Default, PartialEq)]
+pub struct FoundEvents {
+    /// How many of its first events had no room.
+    pub overwritten: u64,
+    /// The others.
+    pub kept: Vec<Vec<u8>>,
+    /// Whether a reset may have hidden more.
+    pub is_unsure: bool,
+}
 
 impl EventsLayout {
     /// Keep it for the length of one step or command on `state`, and then ask [`Self::emitted`].
@@ -20,38 +29,48 @@ impl EventsLayout {
     #[inline(always)]
     pub fn emitted<S: Pod>(
         self,
-        before: &S,
-        after: &S,
+        watch: &mut ResetWatch,
+        (before, after): (&S, &S),
         repeat: impl FnOnce(&mut S) -> bool,
-    ) -> Option<Found> {
+    ) -> Option<FoundEvents> {
         let (old, new) = (bytes_of(before), bytes_of(after));
-        let was_reset = || self.was_reset(before, after, repeat);
-        if listener::has_heard() {
-            return Some(self.heard(old, new, was_reset));
-        }
         let (had, has) = (self.count(old), self.count(new));
-        let is_quiet = self.is_announced && (had == has || self.checkpoint(old, new, has) == has);
-        let first = match is_quiet {
-            true => has,
-            false if was_reset() => self.checkpoint(old, new, has),
-            false => had,
-        };
-        (first < has).then(|| {
+        let call = Call { layout: self, before, after };
+        let found = if listener::has_heard() {
+            self.heard(old, new, || watch.was_reset(call, true, repeat))
+        } else if self.is_announced && (had == has || self.checkpoint(old, new, has) == has) {
+            return None;
+        } else {
+            let verdict = watch.was_reset(call, false, repeat);
+            let was_reset = verdict == Some(true);
+            let first = if was_reset { self.checkpoint(old, new, has) } else { had };
             let (overwritten, kept) = self.since(first, new);
-            (overwritten, kept.map(Vec::from).collect())
-        })
+            let is_unsure = !was_reset && watch.may_have_missed(call, verdict);
+            FoundEvents { overwritten, kept: kept.map(Vec::from).collect(), is_unsure }
+        };
+        watch.note_events(&found.kept);
+        Some(found)
     }
 
     /// Every emit on the player's own state counts. One on a copy counts if the state has ended up with it.
     #[cold]
-    fn heard(self, old: &[u8], new: &[u8], was_reset: impl FnOnce() -> bool) -> Found {
+    fn heard(
+        self,
+        old: &[u8],
+        new: &[u8],
+        was_reset: impl FnOnce() -> Option<bool>,
+    ) -> FoundEvents {
         let (heard, was_reset) = (listener::take(), std::cell::LazyCell::new(was_reset));
         let (had, has) = (self.count(old), self.count(new));
         let oldest_held = has.saturating_sub(self.slots as u64);
         let own = Vec::from_iter(heard.emits.iter().filter(|it| it.is_own));
-        let is_adopted = |copy: &Emit| {
+        let mut is_unsure = false;
+        let mut is_adopted = |copy: &Emit| {
             !own.iter().any(|it| (it.nth, &it.bytes) == (copy.nth, &copy.bytes))
-                && (copy.nth >= had || copy.nth < oldest_held || *was_reset)
+                && (copy.nth >= had || {
+                    is_unsure = was_reset.is_none();
+                    *was_reset == Some(true)
+                })
         };
         let (mut newest_first, mut first, mut count) = (Vec::new(), has, heard.own);
         for emit in heard.emits.iter().rev() {
@@ -76,29 +95,8 @@ impl EventsLayout {
         }
         newest_first.truncate(self.slots);
         newest_first.reverse();
-        (count - newest_first.len() as u64, newest_first)
-    }
-
-    /// The two states cannot tell: a respawn that emits what the last one did leaves the field as it
-    /// was. So the call is repeated on a copy whose last event is altered. If the event is back, the call
-    /// has reset the field. Nothing else may differ in that copy, since rules may rely on the count and
-    /// on every other field.
-    fn was_reset<S: Pod>(self, before: &S, after: &S, repeat: impl FnOnce(&mut S) -> bool) -> bool {
-        let (old, new) = (bytes_of(before), bytes_of(after));
-        let (had, has) = (self.count(old), self.count(new));
-        if has < had || had == 0 || has - had >= self.slots as u64 {
-            return has < had;
-        }
-        let (mut trial, last) = (*before, self.slot(had - 1));
-        // Rules in C may clear their ring and keep its count.
-        if !self.is_announced && new[last.clone()].iter().all(|it| *it == 0) {
-            return false;
-        }
-        let Some(first) = bytes_of_mut(&mut trial)[last.clone()].first_mut() else { return false };
-        // They may also divide by an event, or index by it. So it stays close, and never becomes 0.
-        *first = if *first > 1 { *first - 1 } else { *first + 1 };
-        old[last.clone()] != new[last.clone()]
-            || repeat(&mut trial) && bytes_of(&trial)[self.bytes()] == new[self.bytes()]
+        let overwritten = count - newest_first.len() as u64;
+        FoundEvents { overwritten, kept: newest_first, is_unsure }
     }
 
     /// The highest count, up to `most`, of a copy within the `old` state from which the `new` field may
@@ -110,7 +108,7 @@ impl EventsLayout {
         let copies = places.filter(|place| {
             let count = place.count(old);
             // Any small number with zeros behind it looks like such a copy.
-            let is_blank = || old[place.bytes()][size_of::<u64>()..].iter().all(|it| *it == 0);
+            let is_blank = || is_blank(&old[place.bytes()][size_of::<u64>()..]);
             place.offset.abs_diff(self.offset) >= self.bytes().len()
                 && (1..=most).contains(&count)
                 && (has > slots || self.is_announced || !is_blank())
@@ -123,7 +121,7 @@ impl EventsLayout {
 
 #[cfg(test)]
 mod tests {
-    use bytemuck::Zeroable;
+    use bytemuck::{Zeroable, bytes_of_mut};
 
     use super::*;
     use crate::Events;
@@ -142,8 +140,10 @@ mod tests {
             is_repeated = true;
             true
         };
-        let (overwritten, events) = layout.emitted(&before, &state, repeat).unwrap_or_default();
-        (overwritten, events.concat(), is_repeated)
+        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), repeat);
+        let FoundEvents { overwritten, kept, is_unsure } = found.unwrap_or_default();
+        assert!(!is_unsure);
+        (overwritten, kept.concat(), is_repeated)
     }
 
     fn with(mut state: State, event: u8) -> State {
@@ -193,38 +193,90 @@ mod tests {
         let mut state = [State::zeroed(), spawn()];
         let _listener = layout.listen(&state);
         state[0].emit(7);
-        assert_eq!(layout.emitted(&before, &state, |_| true), Some((0, vec![vec![7]])));
+        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), |_| true);
+        assert_eq!(found, Some(FoundEvents { kept: vec![vec![7]], ..FoundEvents::default() }));
     }
 
-    /// The same for rules that write a count and two slots themselves, and have had three events.
-    fn inferred_of(last: u64, step: fn(&mut [u64; 4])) -> Option<Found> {
+    /// Rules in C that announce nothing: a count, two slots, and another field.
+    type Plain = [u64; 4];
+
+    /// What each of some steps in a row gives, and whether it reports a gap.
+    fn inferred(mut state: Plain, steps: &[fn(&mut Plain)]) -> Vec<(Vec<u8>, bool)> {
         let layout = EventsLayout {
             offset: 0,
             slots: 2,
             event_bytes: 8,
             is_announced: false,
+            is_opaque: false,
             to_json: |_| None,
         };
-        let before = [3, last, 5, 0];
-        let mut after = before;
-        step(&mut after);
-        layout.emitted(&before, &after, |it| {
-            step(it);
-            true
-        })
+        let mut watch = ResetWatch::default();
+        Vec::from_iter(steps.iter().map(|step| {
+            let before = state;
+            step(&mut state);
+            let repeat = |it: &mut Plain| {
+                step(it);
+                true
+            };
+            let found = layout.emitted(&mut watch, (&before, &state), repeat).unwrap_or_default();
+            let has_gap = found.is_unsure || found.overwritten > 0;
+            (found.kept.iter().map(|it| it[0]).collect(), has_gap)
+        }))
+    }
+
+    fn write(state: &mut Plain, event: u64) {
+        state[1 + state[0] as usize % 2] = event;
+        state[0] += 1;
+    }
+
+    fn last(state: &Plain) -> u64 {
+        state[1 + (state[0] as usize + 1) % 2]
     }
 
     #[test]
     fn rules_that_clear_their_ring_and_keep_its_count_have_no_event_invented() {
-        assert_eq!(inferred_of(9, |it| *it = [3, 0, 0, 0]), None);
-        let died = Some((0, vec![6_u64.to_le_bytes().into()]));
-        assert_eq!(inferred_of(9, |it| *it = [4, 0, 6, 0]), died);
+        assert_eq!(inferred([3, 9, 5, 0], &[|it| *it = [3, 0, 0, 0]]), [(vec![], false)]);
+        assert_eq!(inferred([3, 9, 5, 0], &[|it| *it = [4, 0, 6, 0]]), [(vec![6], false)]);
     }
 
     #[test]
     fn rules_may_divide_by_their_last_event() {
-        for last in [1, 2, 255, 256] {
-            assert_eq!(inferred_of(last, |it| it[3] = 1_000 / it[1]), None);
+        for (count, event) in [1, 3].into_iter().flat_map(|it| [1, 2, 255, 256].map(|e| (it, e))) {
+            let found = inferred([count, event, 5, 0], &[|it| it[3] = 1_000 / it[1]]);
+            assert_eq!(found, [(vec![], false)]);
+        }
+    }
+
+    #[test]
+    fn rules_that_never_reset_are_shown_only_their_true_events() {
+        let rest = |it: &mut Plain| assert_eq!(last(it), it[3]);
+        let act = |it: &mut Plain| {
+            assert_eq!(last(it), it[3]);
+            it[3] += 1;
+            write(it, it[3]);
+        };
+        let found = inferred([0; 4], &[act, rest, act, rest, act, rest]);
+        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn rules_that_reset_are_shown_no_value_that_they_have_not_emitted() {
+        let rest = |it: &mut Plain| assert!([10, 20].contains(&last(it)));
+        let respawn = |it: &mut Plain| *it = [1, 10, 0, 0];
+        let hit = |it: &mut Plain| write(it, 20);
+        let found = inferred([0; 4], &[respawn, rest, respawn, rest, hit, rest, respawn, respawn]);
+        assert!(found.iter().all(|it| !it.1));
+        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [10, 10, 20, 10, 10]);
+    }
+
+    #[test]
+    fn a_respawn_that_no_trial_can_find_is_a_gap() {
+        let walk = |it: &mut Plain| it[3] += 1;
+        let fills_the_ring: fn(&mut Plain) = |it| *it = [2, 9, 9, 0];
+        let keeps_the_ring: fn(&mut Plain) = |it| (it[0], it[1], it[3]) = (1, 9, 0);
+        for respawn in [fills_the_ring, keeps_the_ring] {
+            let found = inferred([0; 4], &[respawn, walk, respawn, walk]);
+            assert_eq!(found[1..], [(vec![], false), (vec![], true), (vec![], false)]);
         }
     }
 
@@ -238,13 +290,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "tried-spawn-makes-gap")]
     fn a_spawn_that_is_thrown_away_makes_no_gap_although_the_step_fills_the_ring() {
-        let step = |it: &mut State| {
+        let fill = |it: &mut State| (1..=2).for_each(|event| it.emit(event));
+        let tried = |it: &mut State| {
             spawn();
-            (1..=2).for_each(|event| it.emit(event));
+            fill(it);
         };
-        assert_eq!(emitted_by(step).0, 0, "tried-spawn-makes-gap");
+        assert_eq!(emitted_by(tried), (0, vec![1, 2], true));
+        let kept = |it: &mut State| {
+            *it = spawn();
+            fill(it);
+        };
+        assert_eq!(emitted_by(kept), (1, vec![1, 2], true));
+        let tried_and_copied = |it: &mut State| {
+            spawn();
+            *it = with(with(*it, 1), 2);
+        };
+        assert_eq!(emitted_by(tried_and_copied).0, 0);
+        assert_eq!(emitted_by(|it| *it = with(with(spawn(), 1), 2)).0, 1);
     }
 
     #[test]

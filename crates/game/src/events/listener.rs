@@ -2,6 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 
+use super::EventsLayout;
+
 /// More than a state has slots. So many of a call's last emits are kept, of the player's own and of
 /// those on copies, or a step that loops would use up the memory.
 const KEPT_EMITS: usize = 2_048;
@@ -12,6 +14,8 @@ pub(super) struct Emit {
     /// Whether it was on the player's state. A copy may be a move that is only tried.
     pub is_own: bool,
     pub bytes: Vec<u8>,
+    /// The field's ring before it. It is kept only in a trial.
+    pub ring: Vec<u8>,
 }
 
 /// The emits of one call, oldest first.
@@ -27,6 +31,8 @@ thread_local! {
     static FIELD: Cell<usize> = const { Cell::new(0) };
     /// Whether `HEARD` is of the latest call. A call that emits nothing touches only this.
     static HAS_HEARD: Cell<bool> = const { Cell::new(false) };
+    /// The size of the ring during a trial, and otherwise 0.
+    static RING_BYTES: Cell<usize> = const { Cell::new(0) };
     static HEARD: RefCell<Heard> = RefCell::default();
 }
 
@@ -41,11 +47,24 @@ impl EventListener {
         EventListener(())
     }
 
-    /// Says that `event` is being emitted, on the field at that address, after `nth` others.
+    /// For a call that is repeated on `state`, to learn whether it resets the field.
+    pub(super) fn of_trial(layout: EventsLayout, state: &[u8]) -> TrialListener {
+        RING_BYTES.set(layout.slots * layout.event_bytes);
+        TrialListener { _listener: EventListener::new(state.as_ptr().addr() + layout.offset) }
+    }
+
+    /// Says that `event` is being emitted, on the field at that address, after `nth` others. `ring` is
+    /// given the size of the player's ring, or 0, and returns at most so much of this field's.
     #[inline]
-    pub fn announce(field: usize, nth: u64, event: &[u8]) {
+    pub fn announce<'a>(
+        field: usize,
+        nth: u64,
+        event: &[u8],
+        ring: impl FnOnce(usize) -> &'a [u8],
+    ) {
         if FIELD.get() != 0 {
-            note(Emit { nth, is_own: field == FIELD.get(), bytes: event.into() });
+            let ring = ring(RING_BYTES.get()).into();
+            note(Emit { nth, is_own: field == FIELD.get(), bytes: event.into(), ring });
         }
     }
 
@@ -59,6 +78,16 @@ impl Drop for EventListener {
     #[inline(always)]
     fn drop(&mut self) {
         FIELD.set(0);
+    }
+}
+
+pub(super) struct TrialListener {
+    _listener: EventListener,
+}
+
+impl Drop for TrialListener {
+    fn drop(&mut self) {
+        RING_BYTES.set(0);
     }
 }
 

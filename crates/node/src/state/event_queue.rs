@@ -23,7 +23,8 @@ impl EventQueue {
         // A step or a command that emitted more than its state has room for has left only its last events.
         let is_of_its_step = |it: &&Event| (it.session, it.tick) == (event.session, event.tick);
         let next = self.last().filter(is_of_its_step).map_or(0, |it| it.index.saturating_add(1));
-        let skipped = event.index.saturating_sub(next);
+        let is_gap = event.index == Event::GAP_INDEX;
+        let skipped = if is_gap { 0 } else { event.index.saturating_sub(next) };
         let count = self.count() + u64::from(skipped) + 1;
         if self.events.len() == MAX_UNACKNOWLEDGED_EVENTS {
             self.events.pop_front();
@@ -72,9 +73,11 @@ impl EventQueue {
     pub fn page(&self, limit: usize, era: Era, last_loss: Era) -> EventPage {
         let (from, page) = (self.acknowledged, self.events.iter().take(limit));
         let count = page.clone().next_back().map_or(from.count, |(count, _)| *count);
+        let events = page.map(|(_, event)| event).filter(|it| it.index != Event::GAP_INDEX);
+        let events = Vec::from_iter(events.cloned());
         EventPage {
-            dropped: count - from.count - page.len() as u64,
-            events: page.map(|(_, event)| event.clone()).collect(),
+            dropped: count - from.count - events.len() as u64,
+            events,
             follows_loss: from.era < last_loss,
             next: EventCursor { era, count },
         }

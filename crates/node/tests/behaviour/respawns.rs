@@ -55,9 +55,9 @@ fn act(state: &mut [u8; 70], action: u8) {
     (state[20], state[30]) = (1, state[0]);
 }
 
-fn at_rest() -> Cluster {
+fn at_rest(rules: fn(&mut [u8; 70], u8)) -> Cluster {
     LazyLock::force(&TOY);
-    EMITS_BY.set(Some(act));
+    EMITS_BY.set(Some(rules));
     let mut cluster = Cluster::playing();
     cluster.players.iter_mut().for_each(|it| it.input = Some([0; 3]));
     cluster.run(20);
@@ -78,7 +78,7 @@ fn events_after_a_crash(cluster: &mut Cluster) -> EventPage {
 
 /// Plays each action for a few ticks. Returns the action of each tick, and what the backend is given.
 fn play(actions: &[u8]) -> (Vec<(Tick, u8)>, EventPage) {
-    let (mut cluster, mut played) = (at_rest(), Vec::new());
+    let (mut cluster, mut played) = (at_rest(act), Vec::new());
     let predicted = |it: &Cluster| it.players[0].client.predicted().unwrap().0.0;
     for &action in actions.iter().chain(&[0]) {
         let before = predicted(&cluster);
@@ -145,7 +145,7 @@ fn rules_that_go_by_the_count_of_events_have_none_invented() {
 fn a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step() {
     for announces in [true, false] {
         ANNOUNCES.set(announces);
-        let (mut cluster, actions) = (at_rest(), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
+        let (mut cluster, actions) = (at_rest(act), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
         for (key, action) in (1..).zip(actions) {
             let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
             cluster.ask(Request::Command { session: SessionId(0), key, bytes });
@@ -165,6 +165,22 @@ fn an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap() {
         SAVE,
         EMIT_FIRST | GO_BACK | 2,
     ]]);
+}
+
+#[test]
+fn a_respawn_that_cannot_be_told_from_no_event_is_reported_as_a_gap() {
+    ANNOUNCES.set(false);
+    // The only event fills the ring. In between, the player walks.
+    let mut cluster = at_rest(|state, action| match action {
+        0xff => (state[0], state[8], state[9], state[40]) = (2, 9, 9, 0),
+        _ => state[40] = 1,
+    });
+    for key in 1..=3 {
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0xff; 16] });
+        cluster.run(20);
+    }
+    let page = events_after_a_crash(&mut cluster);
+    assert_eq!((page.events.len(), page.dropped), (2, 2));
 }
 
 #[test]

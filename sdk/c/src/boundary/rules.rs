@@ -225,6 +225,7 @@ impl SurefootRules {
             slots: self.event_slots as usize,
             event_bytes: self.event_bytes as usize,
             is_announced: false,
+            is_opaque: false,
             to_json: |_| None,
         })
     }
@@ -521,7 +522,7 @@ impl Drop for World {
 /// The variable `surefoot_emitting`, which a library of rules may export.
 type Emitting = unsafe extern "C" fn(count: *const u64, event: *const c_void, size: usize);
 
-/// `count` must point to a count of events, and `event` to `size` bytes.
+/// `count` must point to a state's count of events, and `event` to `size` bytes.
 unsafe extern "C" fn emitting(count: *const u64, event: *const c_void, size: usize) {
     // SAFETY: the caller's promise.
     let (nth, event) = unsafe {
@@ -530,7 +531,9 @@ unsafe extern "C" fn emitting(count: *const u64, event: *const c_void, size: usi
             std::slice::from_raw_parts(event.cast(), size.min(MAX_EVENT_BYTES)),
         )
     };
-    EventListener::announce(count.addr(), nth, event);
+    // SAFETY: as above. In a state, the ring follows the count.
+    let ring = |size| unsafe { std::slice::from_raw_parts(count.add(1).cast(), size) };
+    EventListener::announce(count.addr(), nth, event, ring);
 }
 
 /// `objection` must be null or a constant string.

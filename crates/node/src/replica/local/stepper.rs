@@ -60,7 +60,7 @@ impl<G: Game> Stepper<'_, G> {
     ) -> Result<Option<Blocks>, Box<Incident>> {
         let (clock, world_updates) = (self.clock, self.world_updates(&cx.env.game));
         let facts_read = self.read_facts(&cx.env);
-        let session = &mut *self.session;
+        let (session, watch) = (&mut *self.session, &mut cx.reset_watch);
         if let Some(input) = input {
             cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
         }
@@ -69,7 +69,7 @@ impl<G: Game> Stepper<'_, G> {
         let (mut blocks, mut emitted) = (Blocks::default(), Emitted::default());
         let (has_commands, is_filler) = (session.has_pending_commands(), input.is_none());
         if has_commands {
-            let run = cx.command_runs.advance((game, guard), cx.env.now, session, call)?;
+            let run = cx.command_runs.advance((game, guard, watch), cx.env.now, session, call)?;
             let Some(commanded) = run else { return Ok(None) };
             *before = std::mem::replace(&mut session.state, commanded.state);
             (blocks, emitted) = (Blocks::ALL, commanded.emitted);
@@ -108,20 +108,15 @@ impl<G: Game> Stepper<'_, G> {
                 used
             },
         );
-        let used = match stepped {
-            Ok(used) => used,
-            Err(incident) => {
-                copy_blocks::<G>(blocks, before, &mut session.state);
-                return Err(incident);
-            }
-        };
+        let used = stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
         if let Some(briefed) = &briefed {
             let step = |state: &mut _| game.step(state, &used);
-            emitted.collect((game, guard), (session.id, call), (briefed, &session.state), step);
+            let states = (briefed, &session.state);
+            emitted.collect((game, guard, watch), (session.id, call), states, step);
         }
         session.count_step(self.clock, is_filler);
         let changed = session.digest.update(blocks, bytes_of(before), bytes_of(&session.state));
-        if !emitted.events.is_empty() {
+        if !emitted.events.is_empty() || emitted.is_unsure {
             self.log_events(&cx.env, emitted);
         }
         let has_news = self.world_updates(&cx.env.game) != world_updates;
@@ -188,7 +183,8 @@ impl<G: Game> Stepper<'_, G> {
             (self.session.id, self.session.tick, bytes_of(&self.session.state));
         let world_time = env.game.surroundings().map(|it| it.time(state)).unwrap_or_default();
         let game_version = env.cluster.game.version;
-        for (index, bytes) in emitted.events {
+        let gap = emitted.is_unsure.then(|| (Event::GAP_INDEX, Default::default()));
+        for (index, bytes) in emitted.events.into_iter().chain(gap) {
             let event = Event { session, tick, index, world_time, game_version, bytes };
             Entry::<G>::Event(event.clone().into()).write(&mut self.log.tail);
             self.events.push(event);
