@@ -97,7 +97,7 @@ impl Deadline {
 impl Hub {
     /// One outcome for each request. Those that no leader took in time are `NotLeader` or `Busy`.
     pub async fn ask(&self, requests: &[Request], patience: Duration) -> Vec<Outcome> {
-        self.keep_asking(requests, &Deadline::new(patience, Duration::ZERO)).await
+        self.keep_asking(requests, &Deadline::new(patience, Duration::ZERO), |_| false).await
     }
 
     /// [`Hub::ask`], for one request and with the usual patience.
@@ -107,17 +107,38 @@ impl Hub {
 
     /// Counts [`PATIENCE`] from the last request that was answered, since large players come slowly.
     pub async fn ask_while_answered(&self, requests: &[Request]) -> Vec<Outcome> {
-        let bytes = postcard::experimental::serialized_size(requests).unwrap_or(0);
-        let on_their_way = SLOWEST_BYTE * bytes as u32;
-        self.keep_asking(requests, &Deadline::new(PATIENCE + on_their_way, PATIENCE)).await
+        self.ask_unless(requests, |_| false).await
     }
 
-    async fn keep_asking(&self, requests: &[Request], deadline: &Deadline) -> Vec<Outcome> {
+    /// The same, but before each repeat, `gives_up` is told for how long none has been answered.
+    pub async fn ask_unless(
+        &self,
+        requests: &[Request],
+        gives_up: impl Fn(Duration) -> bool,
+    ) -> Vec<Outcome> {
+        let bytes = postcard::experimental::serialized_size(requests).unwrap_or(0);
+        let deadline = Deadline::new(PATIENCE + SLOWEST_BYTE * bytes as u32, PATIENCE);
+        self.keep_asking(requests, &deadline, gives_up).await
+    }
+
+    async fn keep_asking(
+        &self,
+        requests: &[Request],
+        deadline: &Deadline,
+        gives_up: impl Fn(Duration) -> bool,
+    ) -> Vec<Outcome> {
         let mut progress = vec![Progress::UNSENT; requests.len()];
+        let (mut last_due, mut answered_at) = (requests.len(), Instant::now());
         loop {
             self.attempt(requests, &mut progress, deadline).await;
-            if !progress.iter().zip(requests).any(|(it, request)| it.is_due(request))
+            let due = progress.iter().zip(requests).filter(|(it, request)| it.is_due(request));
+            let due = due.count();
+            if std::mem::replace(&mut last_due, due) > due {
+                answered_at = Instant::now();
+            }
+            if due == 0
                 || Instant::now() + RETRY_AFTER > deadline.at()
+                || gives_up(answered_at.elapsed())
             {
                 return progress.into_iter().map(|it| it.outcome).collect();
             }

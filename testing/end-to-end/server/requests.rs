@@ -2,13 +2,14 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use surefoot_game::SessionId;
+use surefoot_node::status::StoreHealth;
 use surefoot_server::api::EventsRequest;
 
 use crate::api::teleport;
@@ -222,6 +223,30 @@ fn a_read_of_many_large_players_takes_less_memory_than_its_answer_has_bytes() {
         read.send().unwrap().error_for_status().unwrap().copy_to(&mut std::io::sink()).unwrap();
     let grown = peak_bytes().saturating_sub(before);
     assert!(bytes > 4_096 * 4_000 * 64 && grown < bytes / 2, "{grown} for {bytes}");
+}
+
+#[test]
+fn reads_that_wait_for_the_store_let_a_read_of_an_online_player_go_first() {
+    let mut rig = Rig::started(2);
+    let _online = Player::playing(&rig.admin(0), ALICE);
+    rig.kill_store();
+    crate::store::wait_for_health(&rig, StoreHealth::Unavailable);
+    let read = |sessions: Vec<u64>| {
+        let read = request(&rig, Method::POST, "/v1/read").json(&json!({"sessions": sessions}));
+        read.send().unwrap().status()
+    };
+    std::thread::scope(|scope| {
+        // They fill the quota, and wait for 10 s.
+        let waiting = [(); 8].map(|()| scope.spawn(|| read(Vec::from_iter(100..4_196))));
+        let mut slowest = Duration::ZERO;
+        while !waiting.iter().any(|it| it.is_finished()) {
+            let began = Instant::now();
+            assert_eq!(read(vec![ALICE.0]), StatusCode::OK);
+            slowest = slowest.max(began.elapsed());
+        }
+        assert!(slowest.as_secs() < 6, "one read took {slowest:?}");
+        waiting.into_iter().for_each(|it| assert_eq!(it.join().unwrap(), 503));
+    });
 }
 
 #[test]

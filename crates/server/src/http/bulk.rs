@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -18,16 +19,18 @@ use surefoot_game::SessionId;
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::commands::{self, Vouched};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::players::{check_bulk, players_in};
 use super::problem::partly;
 use super::{Answer, Refusal, Shared};
 use crate::api::{CommandOutcome, ConfirmedCommand, Player, Problem, Sessions, hash_key};
 use crate::hub::Hub;
-use crate::route::{Outcome, PATIENCE};
+use crate::route::{Outcome, PATIENCE, needs_repeating};
 
 const LARGE_PLAYERS_AT_ONCE: usize = 256;
+/// A read that has had no answer for so long gives its quotas back, if they are used up.
+const STUCK_AFTER: Duration = Duration::from_millis(200);
 /// A longer answer is sent while it is made.
 const PIECE_BYTES: usize = 8 << 20;
 
@@ -47,13 +50,31 @@ impl Bulk {
         sessions: &[SessionId],
         [if_small, of_any_size]: [fn(SessionId) -> Request; 2],
     ) -> Answer<Bulk> {
-        let small = reserve(&hub.quotas.small_players, sessions.len()).await?;
-        // This spares large players a second read of the store.
-        let turn = hub.quotas.large_reads.clone().try_acquire_owned().ok();
-        let turn = turn.filter(|_| sessions.len() <= LARGE_PLAYERS_AT_ONCE);
-        let request = if turn.is_some() { of_any_size } else { if_small };
-        let requests = Vec::from_iter(sessions.iter().copied().map(request));
-        let outcomes = hub.ask_while_answered(&requests).await;
+        let mut last_try_at = None;
+        let (outcomes, small, turn) = loop {
+            let small = reserve(&hub.quotas.small_players, sessions.len()).await?;
+            // This spares large players a second read of the store.
+            let turn = hub.quotas.large_reads.clone().try_acquire_owned().ok();
+            let turn = turn.filter(|_| sessions.len() <= LARGE_PLAYERS_AT_ONCE);
+            let request = if turn.is_some() { of_any_size } else { if_small };
+            let requests = Vec::from_iter(sessions.iter().copied().map(request));
+            let is_in_the_way = || {
+                let used_up = |it: &OwnedSemaphorePermit| it.semaphore().available_permits() == 0;
+                used_up(&small) || turn.as_ref().is_some_and(used_up)
+            };
+            let is_late = |at: Option<Instant>| at.is_some_and(|it| Instant::now() >= it);
+            let gives_up = |stuck| stuck > STUCK_AFTER && (is_in_the_way() || is_late(last_try_at));
+            let began = Instant::now();
+            let outcomes = hub.ask_unless(&requests, gives_up).await;
+            let stuck = outcomes.iter().position(needs_repeating);
+            let until = *last_try_at.get_or_insert(began + PATIENCE);
+            let Some(stuck) = stuck.filter(|_| !is_late(Some(until))) else {
+                break (outcomes, small, turn);
+            };
+            // The store or a shard is away. Wait for it with one player, and then begin again.
+            drop((outcomes, small, turn));
+            hub.ask(&[if_small(sessions[stuck])], until - Instant::now()).await;
+        };
         let has_large = outcomes.contains(&Err(Failure::TooLarge));
         let _quotas = match turn {
             Some(turn) => [small, turn],
