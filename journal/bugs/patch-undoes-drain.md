@@ -27,7 +27,7 @@ Every `start_afresh`.
 
 A drained process says so in the environment of whichever program replaces it, and that starts drained. One function replaces the process, so this covers every fresh start too.
 
-A server of `9f52cbd2` passes nothing on, which is [`upgrade-undoes-drain`](upgrade-undoes-drain.md).
+A server of `9f52cbd2` passes nothing on, so `patch` drains it again: [`upgrade-undoes-drain`](upgrade-undoes-drain.md).
 
 ## Tests
 

@@ -1,31 +1,31 @@
 # `upgrade-undoes-drain`
 
-Open. The patch that upgrades from `9f52cbd2` makes drained servers take shards again.
+Mended. The patch that upgrades from `9f52cbd2` made drained servers take shards again.
 
 A tester, a model, found it with real processes. It takes no fault.
 
-## How it shows
+## How it showed
 
-One of four old servers is drained. Seconds after the upgrade it holds 4 to 12 of 16 shards. The page of [`patch-undoes-drain`](patch-undoes-drain.md) admits this, but the changelog says that `patch` "keeps drains", and its steps for the upgrade give no warning.
-
-Runs that showed it: 3 of 3. From this release, 0 of 1.
-
-## The promise
-
-A drained server takes no shard until it restarts (docs/restarting.md, O9), and stays drained through a patch (docs/patching.md).
+One of four old servers was drained. Seconds after the upgrade it held 4 to 12 of 16 shards, in 3 runs of 3.
 
 ## Cause
 
-Only the old process can pass a drain on, and one of `9f52cbd2` does not. `patch` (server/src/cli/patch/stages.rs) does not look.
+Only the old process could [pass a drain on](patch-undoes-drain.md), and one of `9f52cbd2` does not.
+
+## Fix
+
+Before it closes the world, `patch` notes in the coordinator which servers are draining and do not say `is_drained`. It drains them again before it opens the world, and ends once they are empty. A second `patch` finds the same list.
+
+To refuse such a patch was rejected, since the old guide allows it.
 
 ## Elsewhere
 
-The new `drain` fails against an old server that it has emptied: "the server itself has not said that it is empty". That was run once.
+The new `drain` cannot hear an old server say that it is empty, so it fails rather than guess. Drain old servers with the old build.
 
-## Proposed cure
+## Tests
 
-Have `patch` note which servers are `draining`, and drain them again before it opens the world. Or have it refuse while an old server is.
+`a_patch_drains_a_server_again_that_has_not_passed_its_drain_on`, in `sdk/host/tests/tally/patches.rs`. The tester's script, which needs the old programs, passes.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/upgrades/upgrade-undoes-drain.py) is expected to fail.
+Such a server can hold shards for the seconds between the switch and the end of `patch`.

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Digest, Identity};
 use surefoot_node::incident::Incident;
-use surefoot_node::map::{Cluster, ReleaseMark};
+use surefoot_node::map::{Cluster, ReleaseMark, ServerId};
 
 use crate::Coordinator;
 use crate::records::write;
@@ -13,6 +13,7 @@ use crate::records::write;
 pub(crate) const CLUSTER_KEY: &str = "cluster";
 const FIRST_BUILD_KEY: &str = "build/first";
 const PLANNED_QUARANTINE_KEY: &str = "build/quarantine";
+const DRAINS_KEY: &str = "build/drains";
 const ADOPTED_PATCHES_KEY: &str = "adopted/patches";
 
 /// What the key `cluster` holds.
@@ -196,6 +197,21 @@ impl Coordinator {
     pub fn planned_quarantine(&self) -> Result<(String, Vec<Incident>)> {
         let entry = self.kv.get(PLANNED_QUARANTINE_KEY);
         Ok(entry.map(|it| serde_json::from_str(&it.value)).transpose()?.unwrap_or_default())
+    }
+
+    /// Keeps the servers that the patch to `release` must drain again, in case it is run anew.
+    pub fn plan_drains(&self, release: &str, servers: &[ServerId]) -> Result<()> {
+        if self.planned_drains(release)? == servers {
+            return Ok(());
+        }
+        self.set(DRAINS_KEY, &(release, servers))
+    }
+
+    /// Those that were kept for this release.
+    pub fn planned_drains(&self, release: &str) -> Result<Vec<ServerId>> {
+        let Some(entry) = self.kv.get(DRAINS_KEY) else { return Ok(Vec::new()) };
+        let (planned_for, servers): (String, _) = serde_json::from_str(&entry.value)?;
+        Ok(if planned_for == release { servers } else { Vec::new() })
     }
 
     /// Notes that `ours` is the first build to serve in this cluster, unless another was.

@@ -90,6 +90,22 @@ fn a_drain_outlasts_a_patch() {
     });
 }
 
+/// A drain that cannot finish looks like that of the previous release, and a restart forgets it as that did.
+#[test]
+fn a_patch_drains_a_server_again_that_has_not_passed_its_drain_on() {
+    let mut world = World::new();
+    ["drain 3", "drain 2"].into_iter().for_each(|it| _ = world.cli(&world.first, it, 0));
+    world.cli(&world.first, "drain 1", 1);
+    let next = world.build("-DVERSION=2");
+    world.patch(&next, &["--keep-closed"], 0);
+    world.studio.restart(1, || next.server());
+    let restarted = world.studio.client_of(1);
+    wait_until("it is back", || restarted.status().is_ok());
+    world.patch(&next, &[], 0);
+    let status = restarted.status().unwrap();
+    assert_eq!(format!("{:?}", status.servers[1].loads[0].condition), "Draining");
+}
+
 #[test]
 fn a_server_whose_worker_is_pinned_is_patched() {
     let status = fs::read_to_string("/proc/self/status").unwrap();

@@ -9,13 +9,14 @@ use surefoot_coordinator::{ClusterRecord, Stage, Witness};
 use surefoot_game::Identity;
 use surefoot_node::incident::Call;
 use surefoot_node::map::{Member, ServerId};
+use surefoot_node::status::{Condition, Load};
 
 use super::dry_run::Findings;
 use super::fleet::{Fleet, Round};
 use super::store;
 use crate::AdminError;
 use crate::api::Incident;
-use crate::cli::say;
+use crate::cli::{remote, say};
 use crate::founding::check_order;
 use crate::staging::Release;
 
@@ -84,7 +85,8 @@ pub fn run(
     }
     if !is_running {
         // A dry run can take minutes.
-        run.await_store().and_then(|()| run.await_coordinator()).context("the world stays open")?;
+        let ready = run.await_store().and_then(|()| run.await_coordinator());
+        ready.and_then(|()| run.plan_drains()).context("the world stays open")?;
         run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
@@ -264,6 +266,38 @@ impl Run<'_> {
         coordinator.plan_quarantine(&name, &[])
     }
 
+    /// A server of the previous release of Surefoot does not pass its drain on to the next process.
+    /// Nor does it ever say `is_drained`.
+    fn plan_drains(&self) -> Result<()> {
+        if *self.record.stage() != Stage::Open {
+            return Ok(());
+        }
+        let status = self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.status()?))?;
+        let may_forget = |it: &Load| it.condition == Condition::Draining && !it.is_drained;
+        let servers = status.servers.iter().filter(|it| it.loads.iter().any(may_forget));
+        let servers = Vec::from_iter(servers.map(|it| it.member.id));
+        self.fleet.coordinator.plan_drains(&self.ours.name(), &servers)
+    }
+
+    /// Returns the servers. One that does not answer has stopped, which ends a drain.
+    fn drain_as_planned(&self) -> Result<Vec<ServerId>> {
+        let mut servers = self.fleet.coordinator.planned_drains(&self.ours.name())?;
+        servers.retain(|&server| {
+            self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.drain(server)?)).is_ok()
+        });
+        Ok(servers)
+    }
+
+    /// They may have taken shards before they were told.
+    fn await_drains(&self, servers: &[ServerId]) -> Result<()> {
+        self.fleet.coordinator.plan_drains(&self.ours.name(), &[])?;
+        for server in servers {
+            self.report(&format!("Server {} was being drained, and is again.", server.0))?;
+            remote::drain(&self.fleet.client()?, *server)?;
+        }
+        Ok(())
+    }
+
     fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
         // A build that has never been open has left the disks as settled as it found them.
         if !self.record.has_switched() {
@@ -292,6 +326,7 @@ impl Run<'_> {
     fn open(&mut self) -> Result<()> {
         let patches = self.record.patches();
         self.wait_for("served by this build", self.choices.wait, |round| round.served(patches))?;
+        let drained = self.drain_as_planned()?;
         if self.choices.keep_closed {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
@@ -305,7 +340,8 @@ impl Run<'_> {
         self.write(Stage::Open, false)?;
         self.report("The world is open.")?;
         self.await_stragglers()?;
-        self.close_plan()
+        self.close_plan()?;
+        self.await_drains(&drained).or_else(|why| self.report(&format!("Keep it running: {why:#}")))
     }
 
     /// The world opens as soon as every shard is served. But the operator's next command may ask any server.
