@@ -248,8 +248,9 @@ impl Keeper {
     /// Writes to the store, and then to the mirror. Returns false if another server has written first.
     fn commit(&mut self, append: Append) -> Result<bool> {
         self.check_listed(append.head.run)?;
+        // Refusals alone write nothing, but must not go by a deposed primary's facts.
         if append.records.is_empty() {
-            return Ok(true);
+            return self.check_primary(true).map(|()| true);
         }
         match self.port.append(append.clone()) {
             Err(error) if error.failure == Failure::Superseded => return Ok(false),
