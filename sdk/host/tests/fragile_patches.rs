@@ -191,6 +191,30 @@ fn unread_events_outlive_a_patch_to_a_version_that_has_none() {
 }
 
 #[test]
+fn facts_are_served_after_a_patch_with_three_servers_down() {
+    let mut world = World::with_slips();
+    let first = world.studio.path("windy-1.so");
+    world.studio.stop();
+    world.studio.start(|| hosting(&first), 7);
+    let is_protected_by = |count| {
+        world.studio.client_of(0).status().is_ok_and(|it| {
+            let replicas = it.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+            let is_among_them = replicas.into_iter().all(|it| it.server.0 < count);
+            it.servers.len() == 7 && it.is_protected() && is_among_them
+        })
+    };
+    wait_until("all seven are members", || is_protected_by(7));
+    world.wait_for_facts();
+    world.put("wind", 9);
+    for server in [6, 5, 4] {
+        world.studio.signal(server, "KILL");
+        wait_until("it is replaced", || is_protected_by(server.into()));
+    }
+    world.patch();
+    assert_eq!(world.admin.facts().unwrap().len(), 1);
+}
+
+#[test]
 fn rules_in_c_keep_an_event_that_their_own_reset_wipes() {
     let wipe = "{ emit(state, state->at); state->report_count = 0; }";
     let world = World::before_a_change_of("emit(state, state->at);", wipe);

@@ -231,7 +231,7 @@ impl Keeper {
             return Ok(());
         }
         if accepts_loss {
-            *self.hub.facts.informed_in.lock() = Some(head.run);
+            seen::note_informed(&self.hub, head.run);
         }
         let judged = changes.drain(..verdicts.len()).zip(verdicts).zip(offsets);
         for ((Change { edits, reply, .. }, verdict), offset) in judged {

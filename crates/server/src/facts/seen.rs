@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use surefoot_node::map::ServerId;
 use surefoot_node::status::{Condition, Load};
 use surefoot_node::store::Run;
@@ -19,10 +20,13 @@ use surefoot_service::file::Draft;
 use tokio::time::timeout;
 
 use crate::hub::Hub;
+use crate::serve::process;
 
 /// Where a server tells another its position, and gets that one's [`Seen`]. It is not part of the public API.
 pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
 
+/// Holds the cluster, the run and the position with which the process before this one was informed.
+const INFORMED_VARIABLE: &str = "SUREFOOT_FACTS_INFORMED";
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 pub(super) const SEEN_WITHIN: Duration = Duration::from_millis(300);
 /// So many peers note a change before it is confirmed, beside the server that has made it.
@@ -62,6 +66,10 @@ fn can_answer(workers: &[Load]) -> bool {
 /// Only three servers may know of the last change before that run. A change that was made before one of
 /// them is heard would take the store beyond their position, and so hide the loss for good.
 pub async fn get_informed(hub: &Hub, run: Run) {
+    if let Some(position) = inherited_position(hub, run) {
+        hub.facts.position.fetch_max(position, Relaxed);
+        return note_informed(hub, run);
+    }
     let peers = peers(hub);
     let answers = exchange(hub, peers.clone()).await;
     // A server that has run all along has followed the store, so a dead zone need not stop every door.
@@ -71,8 +79,21 @@ pub async fn get_informed(hub: &Hub, run: Run) {
         && (answers.len() + WITNESSES >= peers.len()
             || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
     if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
-        *hub.facts.informed_in.lock() = Some(run);
+        note_informed(hub, run);
     }
+}
+
+/// A run cannot go back, so this also holds for a process that replaces this one, as at a patch.
+pub(super) fn note_informed(hub: &Hub, run: Run) {
+    *hub.facts.informed_in.lock() = Some(run);
+    let informed = json!([hub.cluster.id, run, hub.facts.position.load(Relaxed)]);
+    process::pass_on(INFORMED_VARIABLE, informed.to_string());
+}
+
+fn inherited_position(hub: &Hub, run: Run) -> Option<u64> {
+    let (cluster, of, position): (u64, Run, u64) =
+        serde_json::from_str(&std::env::var(INFORMED_VARIABLE).ok()?).ok()?;
+    (cluster == hub.cluster.id && of == run).then_some(position)
 }
 
 /// Swaps positions with those peers.

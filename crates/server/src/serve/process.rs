@@ -1,15 +1,16 @@
 //! What is set once for the whole process: logging, panics, and the runtime for all but workers.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use surefoot_net::thread::{allowed_cores, pin_to_cores, trap_exits, unpin};
 use surefoot_node::guard::Guard;
@@ -35,7 +36,8 @@ pub const LAST_WORDS: Duration = Duration::from_millis(10);
 
 /// Tells a server that it was drained before it replaced itself. Only a restart ends a drain.
 const DRAINED_VARIABLE: &str = "SUREFOOT_DRAINED";
-static IS_DRAINED: AtomicBool = AtomicBool::new(false);
+/// The environment variables for any program that replaces this process.
+static PASSED_ON: Mutex<BTreeMap<&str, String>> = Mutex::new(BTreeMap::new());
 
 thread_local! {
     /// The guard of the worker that runs on this thread.
@@ -194,7 +196,7 @@ pub fn start_as(program: &Path, variables: &[(&str, String)]) {
         command.arg0(std::env::args_os().next().unwrap_or_default());
     }
     command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned());
-    command.envs(IS_DRAINED.load(Relaxed).then_some((DRAINED_VARIABLE, "true")));
+    command.envs(PASSED_ON.lock().clone());
     // The new run would inherit this thread's cores, which leave out those of the workers.
     let error = unpin().map_or_else(|error| error, |()| signals::exec(&mut command));
     tracing::error!("cannot start {}: {error}", program.display());
@@ -202,7 +204,12 @@ pub fn start_as(program: &Path, variables: &[(&str, String)]) {
 
 /// Has any program that replaces this process start drained.
 pub fn pass_drain_on() {
-    IS_DRAINED.store(true, Relaxed);
+    pass_on(DRAINED_VARIABLE, "true".into());
+}
+
+/// Sets an environment variable of any program that replaces this process.
+pub fn pass_on(variable: &'static str, value: String) {
+    PASSED_ON.lock().insert(variable, value);
 }
 
 /// Whether the process that this one has replaced did that.
