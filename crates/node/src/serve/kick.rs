@@ -11,10 +11,9 @@ use surefoot_wire::notice::Notice;
 use super::quarantine;
 use super::reads::Found;
 use super::serving::Serving;
-use crate::admin::Failure;
+use crate::admin::{Failure, Request};
 use crate::incident::{Call, Incident};
 use crate::state::entry::Change;
-use crate::state::session::Session;
 use crate::wall_clock::unissued_at;
 
 /// A bar lies ahead if most clocks were fast then or are slow now, and lowering it frees the tokens
@@ -73,11 +72,16 @@ pub(super) fn restore<G: Game>(
     Ok(())
 }
 
-/// A row from before kicks had a field of their own has its bar where a used token leaves its date.
-pub(super) fn bar_of<G: Game>(session: &Session<G>) -> u64 {
-    match (session.barred_before_unix_ms, session.dismissal_of(session.last_login)) {
-        (0, Some(Dismissal::Kicked)) => session.oldest_token_unix_ms,
-        (bar, _) => bar,
+/// An import brings this date, since the previous release kept the bars of its kicks only there.
+pub(super) fn restore_oldest_token<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    import: &Request,
+) {
+    if let &Request::Import { oldest_token_unix_ms: unix_ms, .. } = import
+        && serving.session(slot).oldest_token_unix_ms < unix_ms
+    {
+        serving.change(slot, Change::Supersede { unix_ms });
     }
 }
 

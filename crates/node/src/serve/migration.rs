@@ -49,6 +49,7 @@ pub(super) fn of_import<G: Game>(
         after,
         since,
         earlier_version,
+        oldest_token_unix_ms,
     } = request
     else {
         return None;
@@ -74,8 +75,16 @@ pub(super) fn of_import<G: Game>(
     // This notes the receipts that the backend has, before a loss renumbers those that stay.
     commands.leave_era(tick);
     commands.migrate_pending(tick, &migrated.commands);
-    let import =
-        Request::Import { session: id, tick, state, commands, after, since, earlier_version: None };
+    let import = Request::Import {
+        session: id,
+        tick,
+        state,
+        commands,
+        after,
+        since,
+        earlier_version: None,
+        oldest_token_unix_ms,
+    };
     (session.has_pending_commands() || is_repeat).then_some(import)
 }
 

@@ -87,6 +87,7 @@ fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
                 commands,
                 after: None,
                 since: None,
+                oldest_token_unix_ms: 0,
                 earlier_version: None,
             },
         );

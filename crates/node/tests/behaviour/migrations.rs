@@ -29,7 +29,16 @@ fn begin_restore(cluster: &mut Cluster, backup: Player) -> Request {
     let (after, commands) = (Some(cluster.placement.1.era), commands.unwrap_or_default().into());
     enter_new_era(cluster);
     cluster.run(250);
-    Request::Import { session, tick, state, commands, after, since: None, earlier_version }
+    Request::Import {
+        session,
+        tick,
+        state,
+        commands,
+        after,
+        since: None,
+        oldest_token_unix_ms: 0,
+        earlier_version,
+    }
 }
 
 #[test]

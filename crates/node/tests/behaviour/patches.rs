@@ -242,8 +242,16 @@ fn a_backup_of_an_earlier_version_is_migrated_once_however_often_it_is_imported(
     enter_new_era(&mut cluster);
     cluster.run(250);
     let (expected, commands) = (migrated(1, &state), commands.unwrap().into());
-    let import =
-        Request::Import { session, tick, state, commands, after, since: None, earlier_version };
+    let import = Request::Import {
+        session,
+        tick,
+        state,
+        commands,
+        after,
+        since: None,
+        oldest_token_unix_ms: 0,
+        earlier_version,
+    };
     for _ in 0..2 {
         let imported = answer(&mut cluster, import.clone());
         assert_eq!(imported, Response::Imported(Vec::new()));

@@ -44,6 +44,26 @@ fn a_restore_into_a_new_cluster_keeps_kicks_deletions_and_quarantines() {
     assert_alice_waits_for_her_release(&rig);
 }
 
+/// The previous release kept a kick's bar in the same place, so this is all that is left of it after a login.
+#[test]
+fn a_restore_into_a_new_cluster_keeps_out_a_token_that_a_later_one_has_superseded() {
+    let mut rig = buggy(3);
+    let old = token(&rig.admin(0), ALICE);
+    // Tokens are dated by the millisecond.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    Player::playing(&rig.admin(0), ALICE).leave();
+    rig.cli(&["backup", "saved"]).unwrap();
+
+    rig.stop_and_erase_all();
+    rig.start_all();
+    rig.cli(&["restore", "saved"]).unwrap();
+    let thief = Player::knocking(old);
+    let is_refused = || thief.seen().status == Status::Refused(Refusal::Superseded);
+    wait_until("it is answered", || is_refused() || thief.seen().logins > 0);
+    assert!(is_refused());
+    Player::playing(&rig.admin(0), ALICE);
+}
+
 #[test]
 fn the_disks_of_an_old_cluster_hand_their_quarantines_on() {
     let mut rig = buggy(3);

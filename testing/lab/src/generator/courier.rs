@@ -115,6 +115,7 @@ fn saved(player: api::Player, keys: &Keys) -> Player {
     Player {
         earlier_version: None,
         barred_before_unix_ms: 0,
+        oldest_token_unix_ms: 0,
         session,
         tick,
         fillers,

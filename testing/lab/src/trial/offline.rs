@@ -110,6 +110,7 @@ impl<G: Playtest> Offline<G> {
         Player {
             game_version: None,
             barred_before_unix_ms: None,
+            oldest_token_unix_ms: None,
             spared_since: None,
             session,
             tick,

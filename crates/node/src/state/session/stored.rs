@@ -69,6 +69,7 @@ impl<G: Game> Session<G> {
         }
         // Epochs start again in a new cluster, so every login would look older than the last.
         if written_by != cluster.id {
+            session.barred_before_unix_ms = session.bar();
             (session.last_login, session.dismissed) = (Stamp::default(), None);
         }
         Ok(session)
