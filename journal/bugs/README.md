@@ -105,7 +105,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Mended |
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Mended |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
-| [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Open |
+| [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
 | [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
 
 ### Tools that mislead
@@ -136,7 +136,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`patch-undoes-drain`](patch-undoes-drain.md) | Mended |
 | [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
 | [`joined-ca-drops-second`](joined-ca-drops-second.md) | Mended |
-| [`upgrade-undoes-drain`](upgrade-undoes-drain.md) | Open |
+| [`upgrade-undoes-drain`](upgrade-undoes-drain.md) | Mended |
 
 ### Security holes
 
@@ -146,7 +146,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`view-misses-patch`](view-misses-patch.md) | Mended |
 | [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Mended |
 | [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Mended |
-| [`backup-forgets-old-kick`](backup-forgets-old-kick.md) | Open |
+| [`backup-forgets-old-kick`](backup-forgets-old-kick.md) | Mended |
 
 ### Crashes
 
@@ -166,7 +166,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`bots-release-the-poison`](bots-release-the-poison.md) | Mended |
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Mended |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
-| [`altered-event-overruns-table`](altered-event-overruns-table.md) | Open |
+| [`altered-event-overruns-table`](altered-event-overruns-table.md) | Mended |
 
 ### Hangs
 
@@ -232,7 +232,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`longer-path-is-overload`](longer-path-is-overload.md) | Mended |
 | [`page-drawn-late`](page-drawn-late.md) | Mended |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
-| [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Open |
+| [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Mended |
 
 ### The demo and the tutorial
 
@@ -319,6 +319,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`closed-patch-skips-online`](closed-patch-skips-online.md) | Mended |
 | [`new-cluster-skips-validate`](new-cluster-skips-validate.md) | Mended |
 | [`cut-patch-keeps-quarantine`](cut-patch-keeps-quarantine.md) | Mended |
+| [`deposed-primary-gives-412`](deposed-primary-gives-412.md) | Mended |
+| [`patch-puts-facts-in-doubt`](patch-puts-facts-in-doubt.md) | Mended |
 
 ## Found before `9f52cbd2`
 
