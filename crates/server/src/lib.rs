@@ -22,6 +22,7 @@ mod hub;
 mod lookout;
 mod members;
 mod origin;
+mod paced;
 mod parser;
 mod quotas;
 mod relay;

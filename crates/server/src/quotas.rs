@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use surefoot_node::map::ServerId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::api::MAX_BULK;
+use crate::paced::Paced;
 
 /// Each costs every worker a look at all of its players, many times a second.
 pub const MAX_SUBSCRIBERS: usize = 256;
@@ -22,6 +24,8 @@ pub struct Quotas {
     pub small_players: Arc<Semaphore>,
     /// The bulk reads that hold players with many commands.
     pub large_reads: Arc<Semaphore>,
+    /// The text of `/metrics`, or why there is none.
+    pub scrapes: Paced<Result<Bytes, String>>,
     /// The requests that are being passed on, each on a connection of its own.
     forwards: Mutex<BTreeMap<ServerId, (usize, Arc<Semaphore>)>>,
 }
@@ -31,7 +35,8 @@ impl Default for Quotas {
         let [subscribers, small_players, large_reads] =
             [MAX_SUBSCRIBERS, MAX_SMALL_PLAYERS, MAX_LARGE_READS]
                 .map(|it| Semaphore::new(it).into());
-        Quotas { subscribers, small_players, large_reads, forwards: Mutex::default() }
+        let (scrapes, forwards) = Default::default();
+        Quotas { subscribers, small_players, large_reads, scrapes, forwards }
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -13,12 +14,19 @@ use surefoot_node::status::{Condition, StoreHealth};
 
 use super::{Answer, Refusal, Shared};
 use crate::api::{HEALTH_NAMES, condition_name, health_name};
+use crate::hub::Hub;
 use crate::worker::Report;
 
 /// Metrics in Prometheus's text format.
 #[utoipa::path(get, path = "/metrics", tag = "health", security(()),
     responses((status = 200, body = String)))]
 pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
+    let make = async { scrape(&hub).await.map_err(|Refusal(_, why)| why) };
+    let text = hub.quotas.scrapes.get(make).await.map_err(Refusal::unavailable)?;
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
+}
+
+async fn scrape(hub: &Hub) -> Answer<Bytes> {
     let (reports, status) = tokio::join!(hub.reports(), hub.status());
     let (reports, status) = reports.zip(status).ok_or_else(Refusal::worker_is_silent)?;
     let mut scrape = Scrape::default();
@@ -58,7 +66,7 @@ pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
         scrape.add_disk(&report.disk);
         scrape.add_loop(report);
     }
-    scrape.into_response().map_err(Refusal::unavailable)
+    scrape.into_text().map(Bytes::from).map_err(Refusal::unavailable)
 }
 
 #[derive(Default)]
@@ -70,8 +78,11 @@ pub struct Scrape {
 
 impl Scrape {
     pub fn into_response(self) -> prometheus::Result<impl IntoResponse> {
-        let families: Vec<_> = self.families.into_values().collect();
-        Ok(([(CONTENT_TYPE, TEXT_FORMAT)], TextEncoder.encode_to_string(&families)?))
+        Ok(([(CONTENT_TYPE, TEXT_FORMAT)], self.into_text()?))
+    }
+
+    fn into_text(self) -> prometheus::Result<String> {
+        TextEncoder.encode_to_string(&Vec::from_iter(self.families.into_values()))
     }
 
     fn add_logic(&mut self, Report { counters, load, .. }: &Report) {
