@@ -62,6 +62,8 @@ pub(super) struct Meter {
     /// What the sessions with accounts have taken of this pass.
     pass_took: Duration,
     timing_until: Option<Duration>,
+    /// While a packet takes its turn: whether it has made a step.
+    pub turn_has_stepped: Option<bool>,
 }
 
 #[derive(Default)]
@@ -95,6 +97,7 @@ impl Meter {
             mean_step: Duration::ZERO,
             pass_took: Duration::ZERO,
             timing_until: None,
+            turn_has_stepped: None,
         }
     }
 
@@ -130,6 +133,7 @@ impl Meter {
         let usual = self.usual_step.unwrap_or_default();
         if is_step {
             self.note_step(took);
+            self.turn_has_stepped = self.turn_has_stepped.map(|_| true);
         }
         if took >= LONG_CALL {
             self.accounts.entry(session).or_default().last_long_call_at = now;
@@ -178,8 +182,13 @@ impl Meter {
         !self.accounts.is_empty()
     }
 
+    /// Whether some steps must wait.
     pub fn is_over_budget(&self) -> bool {
-        self.pass_took >= PASS_BUDGET
+        self.pass_took >= PASS_BUDGET || self.has_had_its_turn()
+    }
+
+    fn has_had_its_turn(&self) -> bool {
+        self.turn_has_stepped == Some(true) && self.is_turn_over()
     }
 
     pub fn is_turn_over(&self) -> bool {
@@ -194,11 +203,12 @@ impl Meter {
 
     /// Whether the session may step in a pass that is over its budget.
     pub fn has_share_left(&self, session: SessionId) -> bool {
-        self.accounts.get(&session).is_none_or(|it| {
-            it.excess.is_zero()
-                && it.steps_in_pass < LEAST_STEPS_IN_PASS
-                && it.pass_took < LEAST_ALLOWANCE
-        })
+        !self.has_had_its_turn()
+            && self.accounts.get(&session).is_none_or(|it| {
+                it.excess.is_zero()
+                    && it.steps_in_pass < LEAST_STEPS_IN_PASS
+                    && it.pass_took < LEAST_ALLOWANCE
+            })
     }
 
     /// After how many steps of the mean cost a state should be logged. It is a power of two.

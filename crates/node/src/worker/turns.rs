@@ -2,6 +2,7 @@
 //!
 //! A reply waits for three passes. If each had every costly step of a tick, all replies would be late.
 //! A packet is kept as it came, so to the rest of the worker it has only been longer on its way.
+//! One with several inputs may take several turns, and no later packet of its session comes between.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use surefoot_wire::{ShardId, Slot};
 use super::from_players::Place;
 use super::{PlayerPacket, Worker};
 use crate::outbox::{Outbox, PlayerAddress};
+use crate::serve::inputs;
 
 /// A packet that has waited this long is handled, turn or not. The worker is then short of CPU, and
 /// a longer queue here would hide that from the overload controller.
@@ -23,6 +25,8 @@ pub(super) struct Kept {
     place: (ShardId, Slot),
     from: PlayerAddress,
     bytes: Vec<u8>,
+    /// Whether it has had a turn, so that only its further inputs are left.
+    is_begun: bool,
 }
 
 impl<G: Game> Worker<G> {
@@ -42,37 +46,75 @@ impl<G: Game> Worker<G> {
         let guard = &self.cx.env.guard;
         let replica = self.shards[usize::from(shard.0)].core.replica.as_ref();
         let session = replica.and_then(|it| it.sessions.get(slot));
-        let must_wait = !self.kept.is_empty() || guard.is_turn_over();
-        if !must_wait || !session.is_some_and(|it| guard.is_costly(it.id)) {
+        if !session.is_some_and(|it| guard.is_costly(it.id)) {
             // Its session may have seemed costly a moment ago. What this packet overtook would be
             // dropped as a replay.
             while let Some(at) = self.kept.iter().position(|it| it.place == place) {
-                self.handle_kept(at, out);
+                self.handle_kept(at, false, out);
             }
             return false;
         }
         if self.kept.len() == MOST_KEPT {
-            self.handle_kept(0, out);
+            self.handle_kept(0, false, out);
         }
         let (since, from) = (self.cx.env.now, packet.from);
-        self.kept.push_back(Kept { since, place, from, bytes: packet.bytes.to_vec() });
+        self.kept.push_back(Kept {
+            since,
+            place,
+            from,
+            bytes: packet.bytes.to_vec(),
+            is_begun: false,
+        });
         true
     }
 
     #[inline]
     pub(super) fn take_turns(&mut self, out: &mut Outbox) {
-        while let Some(Kept { since, .. }) = self.kept.front()
-            && (self.cx.env.now - *since >= MOST_WAIT || !self.cx.env.guard.is_turn_over())
-        {
-            self.handle_kept(0, out);
+        while let Some(Kept { since, .. }) = self.kept.front() {
+            let is_overdue = self.cx.env.now - *since >= MOST_WAIT;
+            if !is_overdue && self.cx.env.guard.is_turn_over() {
+                return;
+            }
+            self.handle_kept(0, !is_overdue, out);
         }
     }
 
+    /// If it is only given a `turn`, what is left of it goes to the end of the queue.
     #[cold]
-    fn handle_kept(&mut self, at: usize, out: &mut Outbox) {
-        if let Some(Kept { from, mut bytes, place: (shard, slot), .. }) = self.kept.remove(at) {
-            let packets = &mut [PlayerPacket { from, bytes: &mut bytes }];
-            self.handle_run(&[Place { shard, slot, packet: 0 }], packets, None, out);
+    fn handle_kept(&mut self, at: usize, turn: bool, out: &mut Outbox) {
+        let Some(kept) = self.kept.remove(at) else { return };
+        // A session that has not kept up with its packets shows the shortage, as a long wait does.
+        if let Some(at) = self.kept.iter().position(|it| it.is_begun && it.place == kept.place) {
+            self.handle_kept(at, false, out);
         }
+        self.cx.env.guard.limit_to_turn(turn);
+        let may_have_more = match kept.is_begun {
+            false => self.begin_kept(&kept, out) && self.cx.env.guard.is_turn_over(),
+            true => self.resume_kept(&kept, out),
+        };
+        self.cx.env.guard.limit_to_turn(false);
+        if turn && may_have_more {
+            self.kept.push_back(Kept { since: self.cx.env.now, is_begun: true, ..kept });
+        }
+    }
+
+    /// Returns whether it has made a step, and so has passed every check.
+    fn begin_kept(&mut self, kept: &Kept, out: &mut Outbox) -> bool {
+        let (shard, slot) = kept.place;
+        let tick = |worker: &Self| {
+            let (_, replica) = worker.shards[usize::from(shard.0)].led()?;
+            replica.sessions.get(slot).map(|it| it.tick)
+        };
+        let before = tick(self);
+        let packets = &mut [PlayerPacket { from: kept.from, bytes: &mut kept.bytes.clone() }];
+        self.handle_run(&[Place { shard, slot, packet: 0 }], packets, None, out);
+        tick(self) > before
+    }
+
+    fn resume_kept(&mut self, kept: &Kept, out: &mut Outbox) -> bool {
+        let shard = &mut self.shards[usize::from(kept.place.0.0)];
+        let Some(mut serving) = shard.serving(&mut self.cx, out) else { return false };
+        let resumed = inputs::resume_packet(&mut serving, &kept.bytes);
+        resumed.inspect_err(|why| self.count_drops(*why, 1)).unwrap_or(false)
     }
 }

@@ -217,12 +217,11 @@ fn players_who_fill_a_core_within_their_allowance_make_no_neighbour_late() {
 }
 
 #[test]
-#[should_panic(expected = "full-core")]
 fn players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late() {
     let mut cluster = playing(FULL_CORE);
     cluster.players[..5].iter_mut().for_each(|it| it.client.set_send_rate(25));
     let waited = neighbours_longest_wait(&mut cluster);
-    assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
+    assert!(waited <= Duration::from_millis(20), "it waited {waited:?} for steps");
 }
 
 /// Counts a step of the player's, and returns whether it is one of each `period` that is long.
