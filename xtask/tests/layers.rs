@@ -11,7 +11,7 @@ const LAB: &str = "testing/lab";
 const LAYERS: &[&str] = &[
     "admin commands counters disk events facts incident map outbox settings status rank store",
     "tuning",
-    "budget by_shard guard interval memory_disk memory_store replay_window reply_buffers shard_set surroundings wall_clock",
+    "budget by_shard draft guard interval memory_disk memory_store replay_window reply_buffers shard_set surroundings wall_clock",
     "state",
     "command_runs emitted link disk_queue",
     "gossip",

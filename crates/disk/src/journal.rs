@@ -15,7 +15,7 @@ use crate::directory::{Directory, HEAD};
 use crate::error::Fault;
 use crate::head::Head;
 use crate::segment::{FrameNumber, FrameWriter};
-use crate::shared::Shared;
+use crate::shared::{Shared, footprint};
 
 /// After a stall, the backlog goes out in frames of about this size so that its memory goes too.
 const FRAME_BYTES: usize = 4 << 20;
@@ -106,21 +106,22 @@ impl Journal {
                 (false, _) => {}
             }
             let mut group_bytes = 0;
-            for batch in queued.drain(..) {
+            for draft in queued.drain(..) {
+                group_bytes += footprint(&draft);
+                let batch = draft.finish();
                 check_ranges(&batch)?;
-                group_bytes += batch.bytes.len();
                 group.push(batch);
                 if group_bytes >= FRAME_BYTES {
-                    group_bytes = 0;
-                    self.commit(shared, &mut group)?;
+                    self.commit(shared, &mut group, std::mem::take(&mut group_bytes))?;
                 }
             }
-            self.commit(shared, &mut group)?;
+            self.commit(shared, &mut group, group_bytes)?;
         }
         Ok(())
     }
 
-    fn commit(&mut self, shared: &Shared, group: &mut Vec<Batch>) -> io::Result<()> {
+    /// `bytes` is what the group has added to the backlog.
+    fn commit(&mut self, shared: &Shared, group: &mut Vec<Batch>, bytes: usize) -> io::Result<()> {
         let Some(last) = group.last().map(|batch| batch.number) else { return Ok(()) };
         // First, because the same frame may replace or forget the replica.
         group.iter().try_for_each(|batch| set_aside(&shared.directory, batch))?;
@@ -132,6 +133,7 @@ impl Journal {
             batch.ops.iter().for_each(|op| self.layout.note(frame, op));
             shared.recycle(batch);
         }
+        shared.backlog_bytes.fetch_sub(bytes, Relaxed);
         shared.emit(Event::Synced(last));
         Ok(())
     }

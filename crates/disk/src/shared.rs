@@ -5,6 +5,7 @@ use std::sync::mpsc::Sender;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use surefoot_node::disk::{Batch, Event, Op};
+use surefoot_node::draft::Draft;
 
 use crate::Options;
 use crate::directory::Directory;
@@ -19,7 +20,7 @@ pub(crate) struct Shared {
     pub backlog_bytes: AtomicUsize,
     /// The largest batch of late. One large checkpoint is forgotten within seconds.
     usual_batch_bytes: AtomicUsize,
-    queue: Mutex<Vec<Batch>>,
+    queue: Mutex<Vec<Draft>>,
     /// One is all that a disk which keeps up needs, and a stall should not cost memory for ever.
     spare: Mutex<Batch>,
     events: Sender<Event>,
@@ -45,28 +46,20 @@ impl Shared {
     }
 
     /// Queues a batch for the journal, and returns the backlog with it.
-    pub fn enqueue(&self, batch: Batch) -> usize {
-        let backlog = self.add_to_backlog(&batch);
-        lock(&self.queue).push(batch);
+    pub fn enqueue(&self, draft: Draft) -> usize {
+        let footprint = footprint(&draft);
+        let backlog = self.backlog_bytes.fetch_add(footprint, Relaxed) + footprint;
+        lock(&self.queue).push(draft);
         backlog
     }
 
-    pub fn add_to_backlog(&self, batch: &Batch) -> usize {
-        self.backlog_bytes.fetch_add(footprint(batch), Relaxed) + footprint(batch)
-    }
-
-    pub fn take_off_backlog(&self, batch: &Batch) {
-        self.backlog_bytes.fetch_sub(footprint(batch), Relaxed);
-    }
-
     /// Trades an empty list for everything queued.
-    pub fn dequeue(&self, empty: &mut Vec<Batch>) {
+    pub fn dequeue(&self, empty: &mut Vec<Draft>) {
         std::mem::swap(&mut *lock(&self.queue), empty);
     }
 
-    /// Takes a finished batch off the backlog, and keeps its memory for the worker.
+    /// Keeps a written batch's memory for the worker.
     pub fn recycle(&self, mut batch: Batch) {
-        self.take_off_backlog(&batch);
         let usual = batch.bytes.len().max(self.usual_batch_bytes.load(Relaxed) / 64 * 63);
         self.usual_batch_bytes.store(usual, Relaxed);
         batch.ops.clear();
@@ -101,8 +94,9 @@ impl Shared {
     }
 }
 
-fn footprint(batch: &Batch) -> usize {
-    size_of::<Batch>() + batch.ops.len() * size_of::<Op>() + batch.bytes.len()
+/// What it adds to the backlog.
+pub(crate) fn footprint(draft: &Draft) -> usize {
+    size_of::<Batch>() + draft.op_count() * size_of::<Op>() + draft.rough_bytes()
 }
 
 /// No lock is held across I/O or anything that can leave its list half changed.

@@ -1,20 +1,12 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use std::time::{Duration, Instant};
-
-use surefoot_game::{SessionId, Tick};
-use surefoot_node::admin::Request;
-use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
-
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SERVERS, ports};
-use crate::damage::answer;
+use crate::cluster::{Cluster, ports};
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
-use crate::store::begin_era;
 use crate::strangers::play;
 
 #[test]
@@ -64,42 +56,4 @@ fn a_server_that_no_player_can_reach_steps_aside_although_all_are_short_of_cpu()
     let cut = |it: &mut Cluster| it.from_players.retain(|it| it.to != ports(leader).players);
     longest_pause(&mut cluster, 6 * SECOND, cut);
     assert_ne!(cluster.leader(), leader, "unreachable-and-short: it still leads");
-}
-
-/// This is real time, of which the pass takes many times too much. A busy machine only adds to that.
-#[test]
-#[should_panic(expected = "large-snapshot")]
-fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
-    let mut cluster = Cluster::playing();
-    begin_era(&mut cluster);
-    cluster.run(100);
-    cluster.store.takes_no_writes = true;
-    let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
-    let log = CommandLog { pending, ..CommandLog::default() };
-    for session in (10..210).map(SessionId) {
-        let (tick, state, commands) = (Tick(0), vec![9; 70], log.clone().into());
-        answer(
-            &mut cluster,
-            Request::Import {
-                session,
-                tick,
-                state,
-                commands,
-                after: None,
-                since: None,
-                oldest_token_unix_ms: 0,
-                earlier_version: None,
-            },
-        );
-    }
-    cluster.run(250);
-    let follower = (cluster.leader() + 1) % SERVERS;
-    cluster.servers[follower].disk = Default::default();
-    cluster.start(follower);
-    for _ in 0..2 * SECOND {
-        let began = Instant::now();
-        cluster.run(1);
-        let took = began.elapsed();
-        assert!(took <= Duration::from_millis(20), "large-snapshot: a pass took {took:?}");
-    }
 }

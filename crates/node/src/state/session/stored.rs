@@ -1,5 +1,7 @@
 //! A session as bytes: in a row of the store, and in a snapshot or the log.
 
+use std::sync::Arc;
+
 use surefoot_game::bytemuck::{cast_slice, pod_read_unaligned};
 use surefoot_game::{Era, Game, SessionId, Tick, Zeroable};
 use surefoot_wire::Rejected;
@@ -10,6 +12,7 @@ use surefoot_wire::state::Mark;
 
 use super::{Connection, Session, snapshot_every};
 use crate::commands::CommandLog;
+use crate::draft::{Hole, MOST_WRITTEN_BYTES};
 use crate::map::{Cluster, ReleaseMark};
 use crate::state::format::{StateFormat, Unmigrated};
 use crate::store::{Row, Term};
@@ -39,7 +42,7 @@ impl<G: Game> Session<G> {
         assert!(self.is_current(), "a row has the state at its tick");
         let mut rest = vec![ROW_FORMAT];
         rest.put_u64(cluster.id);
-        self.write_lasting(&mut rest);
+        self.write_lasting(&mut rest, CommandLog::write);
         let state = (!self.is_deleted).then(|| self.state_bytes().to_vec());
         let (session, tick, revision) = (self.id, self.tick, self.revision);
         let game_version = self.earlier_version().unwrap_or(cluster.game.version);
@@ -83,6 +86,22 @@ impl<G: Game> Session<G> {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
+        self.write_with(out, CommandLog::write);
+    }
+
+    /// [`Session::write`], but it leaves out a large log of commands.
+    pub fn draft(&self, out: &mut Vec<u8>) -> Option<Hole> {
+        let Some(log) = self.commands.as_ref().filter(|it| it.rough_bytes() > MOST_WRITTEN_BYTES)
+        else {
+            self.write(out);
+            return None;
+        };
+        let mut at = 0;
+        self.write_with(out, |out, _| at = out.len());
+        Some(Hole { at, log: log.clone(), session_end: out.len() })
+    }
+
+    fn write_with(&self, out: &mut Vec<u8>, write_log: impl FnOnce(&mut Vec<u8>, &CommandLog)) {
         out.put_u64(self.id.0);
         out.put_varint(self.tick.0);
         out.put_varint(self.revision);
@@ -95,7 +114,7 @@ impl<G: Game> Session<G> {
             }
         }
         out.put_option(self.connection.as_ref(), Connection::write);
-        self.write_lasting(out);
+        self.write_lasting(out, write_log);
         out.put_blob(cast_slice(self.deferred()));
         out.put(&self.digest.0.to_le_bytes());
         out.put(self.state_bytes());
@@ -149,7 +168,7 @@ impl<G: Game> Session<G> {
     }
 
     /// What a row holds beside its columns. A change here needs a new [`ROW_FORMAT`].
-    fn write_lasting(&self, out: &mut Vec<u8>) {
+    fn write_lasting(&self, out: &mut Vec<u8>, write_log: impl FnOnce(&mut Vec<u8>, &CommandLog)) {
         out.put_varint(self.paid_until);
         out.put_varint(self.fillers);
         self.last_login.write(out);
@@ -179,7 +198,7 @@ impl<G: Game> Session<G> {
             out.put_u8(HAS_OLDEST_IMPORT);
             out.put_varint(self.oldest_import.0);
         }
-        out.put_option(self.commands(), CommandLog::write);
+        out.put_option(self.commands(), write_log);
     }
 
     fn read_lasting(&mut self, reader: &mut Reader) -> Result<(), Rejected> {
@@ -207,7 +226,7 @@ impl<G: Game> Session<G> {
         if reader.rest().first() == Some(&HAS_OLDEST_IMPORT) {
             self.oldest_import = Era(reader.u8().and_then(|_| reader.varint())?);
         }
-        self.commands = reader.option(CommandLog::read)?.map(Box::new);
+        self.commands = reader.option(CommandLog::read)?.map(Arc::new);
         self.has_pending_commands = self.commands().is_some_and(|it| !it.pending.is_empty());
         Ok(())
     }

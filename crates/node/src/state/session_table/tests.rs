@@ -138,7 +138,7 @@ impl Pair {
         self.record(&Entry::Clock(0));
         self.follower.catch_up();
         let [mut snapshot, mut expected, mut found] = [const { Vec::new() }; 3];
-        self.follower.write(&mut snapshot);
+        assert!(self.follower.draft(&mut snapshot).is_empty());
         let mut heir = SessionTable::<Hasher>::read(&mut Reader::new(&snapshot), 1, None).unwrap();
         for slot in 0..SLOTS {
             let session = heir.get_mut(Slot(slot)).unwrap();
@@ -147,8 +147,8 @@ impl Pair {
             assert!(session.is_leaders(&state), "slot {slot}");
             session.set_state(state);
         }
-        self.leader.write(&mut expected);
-        heir.write(&mut found);
+        assert!(self.leader.draft(&mut expected).is_empty());
+        assert!(heir.draft(&mut found).is_empty());
         assert!(expected == found);
     }
 }
