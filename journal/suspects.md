@@ -60,6 +60,7 @@ One trial of a zone's loss failed, and its output was not kept. Ten repeats lost
 
 - The 731 unanswered sessions of [the overloaded million](../reports/million.md).
 - Corrections, and a fact that was known 0.45 s after its deletion, [among 100,000 facts](../reports/world.md).
+- Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - `adopt-store`, when both its clock and the store's are wrong. A kick after most clocks have fallen by over an hour. A player's time after most were ahead.
 - A server of `9f52cbd2` that is cut off during the upgrade, and stores a fact.

@@ -1,6 +1,6 @@
 # `full-core`
 
-Partly mended. Players whose steps take just under 2 ms now take turns. If they send several inputs in each packet, or spend their allowance on a few very long steps, their worker's other players still get replies after more than 20 ms.
+Partly mended. If a player has a rare step of over 20 ms, its worker's other players get replies after more than 20 ms. Players who fill a core with shorter steps now take turns.
 
 ## How it showed
 
@@ -37,7 +37,7 @@ In `crates/node/tests/behaviour/slow_steps.rs`, on clocks that move by hand. In 
 That test used to make one pass for each tick, in which no worker could both keep up and be on time. Its passes now follow each other as a server's do, and it also checks that everybody keeps up.
 `players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a_crash` is unchanged.
 
-`players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late` is expected to fail. Its wait fell from 40 to 30 ms.
+The wait in `players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late` fell only from 40 to 30 ms, until [a packet could take several turns](#several-inputs-in-a-packet).
 
 ## Cost
 
@@ -60,8 +60,21 @@ A flood of forged packets that name a costly player ends the turns early, which 
 
 A third reader found no fault in those two mends, by a reading alone. A kept packet always has a slot, so a Join, which has none, releases nothing out of turn.
 
+## Several inputs in a packet
+
+A turn was a whole packet. Now a packet's steps stop once the turn is over, and the packet goes to the end of the queue. Its next turn opens it again, and steps whatever is still new in it (`inputs::resume_packet`).
+So no opened input is kept. After a goodbye, a new login, a stall or a handover, the rest is dropped as a lost packet would be.
+
+A session's next packet first has the last one finished at once, so a worker that is short of CPU still shows that. A packet that is cut gets two replies.
+The test above was expected to fail, and passes unchanged. `costly_players_with_several_inputs_in_each_packet_lose_none_even_in_a_crash` guards the new path. Both run on clocks that move by hand.
+
 ## What is left
 
-A turn is a whole packet. A worker would have to keep opened inputs too, across goodbyes, new logins and stalls, and answer later packets as if those had been stepped. That has not been built.
-No turn can cut one long step short. A verdict on a single step would quarantine honest players whose machine was paused.
+`a_player_who_spends_its_allowance_on_a_few_very_long_steps_makes_no_neighbour_late` is expected to fail. A step is a call on the worker's own thread, so no turn can cut it short. Neither way round that was built:
+
+| Option | Why not |
+| --- | --- |
+| Quarantine a player for one step of over 20 ms, or for a few | A virtual machine may charge its own pause to the thread. An honest player of a game with a rare costly step would also be barred until an operator acts, which is worse than a late reply |
+| Step such a player on another thread | Each command, read, snapshot and handover of that session would have to wait for the step. And the first long step of each player would still come unforeseen |
+
 Steps that need more than the core make everybody late, as any shortage of CPU does.

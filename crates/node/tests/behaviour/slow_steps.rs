@@ -224,6 +224,19 @@ fn players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_
     assert!(waited <= Duration::from_millis(20), "it waited {waited:?} for steps");
 }
 
+#[test]
+fn costly_players_with_several_inputs_in_each_packet_lose_none_even_in_a_crash() {
+    let mut cluster = playing(FULL_CORE);
+    cluster.players[..5].iter_mut().for_each(|it| it.client.set_send_rate(25));
+    let before = Vec::from_iter((0..PLAYERS).map(|it| cluster.confirmed(it).unwrap()));
+    neighbours_longest_wait(&mut cluster);
+    crash_leader(&mut cluster);
+    run(&mut cluster, 300);
+    assert!((0..PLAYERS).all(|it| cluster.confirmed(it).unwrap() >= before[it] + 585));
+    assert_eq!([Count::Quarantines, Count::Fillers].map(|it| cluster.count(it)), [0, 0]);
+    assert!(cluster.players.iter().all(|it| it.audit.findings().violations.is_empty()));
+}
+
 /// Counts a step of the player's, and returns whether it is one of each `period` that is long.
 fn is_long_step(player: u8, period: u64) -> bool {
     let count = |steps: &Cell<u64>| steps.replace(steps.get() + 1);
