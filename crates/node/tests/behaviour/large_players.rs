@@ -25,8 +25,16 @@ fn with_large_players(count: u64) -> Cluster {
         let commands = CommandLog { pending: pending.collect(), ..CommandLog::default() }.into();
         let (tick, state, after, since) = (Tick(0), vec![9; 70], None, None);
         let earlier_version = None;
-        let import =
-            Request::Import { session, tick, state, commands, after, since, earlier_version };
+        let import = Request::Import {
+            session,
+            tick,
+            state,
+            commands,
+            after,
+            since,
+            earlier_version,
+            oldest_token_unix_ms: 0,
+        };
         answer(&mut cluster, import);
     }
     cluster.run(250);
