@@ -518,7 +518,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`etcd-refuses-writes`](etcd-refuses-writes.md) | Mended |
 | [`api-misses-handover`](api-misses-handover.md) | Mended |
 | [`long-read`](long-read.md) | Mended |
-| [`large-snapshot`](large-snapshot.md) | Open |
+| [`large-snapshot`](large-snapshot.md) | Mended |
 | [`stale-replica-unsaved`](stale-replica-unsaved.md) | Mended |
 | [`limping-voter`](limping-voter.md) | Mended |
 | [`old-facts-believed`](old-facts-believed.md) | Mended |
