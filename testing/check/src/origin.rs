@@ -21,6 +21,10 @@ use crate::world_updates;
 pub(crate) const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
 /// Enough for every mix of payloads in a copy that a cheat sent two for at six ticks.
 const MOST_BRANCHES: usize = 128;
+/// A deposed leader soon gets no more inputs. So many ticks either side of its command are searched first,
+const NEAR_TICKS: u64 = 16;
+/// for every mix of payloads at up to ten of them.
+const MOST_NEAR_BRANCHES: usize = 2_048;
 
 impl<G: Playtest> Chain<G> {
     /// Takes a state of a new era. Its first reply tells what became of the commands that were due.
@@ -147,7 +151,10 @@ impl<G: Playtest> Chain<G> {
         let (start, end) = (tick.era().first_tick(), tick + MOST_FILLERS_BEFORE_REST);
         let agrees = |at: &Tick| self.commands_in(start..*at).iter().all(|it| past.contains(it));
         let forks = (start.0..tick.0).rev().take(MOST_FILLERS_BEFORE_REST as usize).map(Tick);
-        forks.filter(agrees).any(|fork| self.goes_on(game, (fork, end), past, &is_goal))
+        let (mut forks, near) = (forks.filter(agrees), (tick + NEAR_TICKS, MOST_NEAR_BRANCHES));
+        let mut near_forks = forks.clone().take(NEAR_TICKS as usize);
+        near_forks.any(|fork| self.goes_on_within(game, (fork, end), near, past, &is_goal))
+            || forks.any(|fork| self.goes_on(game, (fork, end), past, &is_goal))
     }
 
     /// Whether some of the inputs that were sent after `fork`, and then fillers, reach a goal by `end`.
@@ -155,6 +162,18 @@ impl<G: Playtest> Chain<G> {
         &self,
         game: &G,
         (fork, end): (Tick, Tick),
+        commands: &[Applied],
+        is_goal: &dyn Fn(Tick, &G::State) -> bool,
+    ) -> bool {
+        self.goes_on_within(game, (fork, end), (end, MOST_BRANCHES), commands, is_goal)
+    }
+
+    /// The same, with no input after `last_input`, and so many branches.
+    fn goes_on_within(
+        &self,
+        game: &G,
+        (fork, end): (Tick, Tick),
+        (last_input, branches): (Tick, usize),
         commands: &[Applied],
         is_goal: &dyn Fn(Tick, &G::State) -> bool,
     ) -> bool {
@@ -172,9 +191,9 @@ impl<G: Playtest> Chain<G> {
         };
         // Each path takes one kind of payload, and branches off one with the other kind.
         let mut paths = VecDeque::from([(fork, forked, false), (fork, forked, true)]);
-        let mut branches = 0..MOST_BRANCHES;
+        let mut branches = 0..branches;
         while let Some((start, mut played, rival)) = paths.pop_front() {
-            for at in (start.0..=end.0).map(Tick) {
+            for at in (start.0..=last_input.0).map(Tick) {
                 if fills_to_goal(at, played) {
                     return true;
                 }
