@@ -89,6 +89,10 @@ pub struct Handle {
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
+    /// The first run in which this process was.
+    first_run: OnceLock<Run>,
+    /// It was informed in this run by servers among which any confirmed change has a witness that has run on.
+    sure_in: Mutex<Option<Run>>,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
@@ -97,7 +101,7 @@ pub struct Handle {
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, position, saved, saver, witnessed, held) = Default::default();
-    let (informed_in, trouble, borrowing) = Default::default();
+    let (informed_in, first_run, sure_in, trouble, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -108,6 +112,8 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         vouched: AtomicU64::new(0),
         held,
         informed_in,
+        first_run,
+        sure_in,
         trouble,
         borrowing,
     };
@@ -215,11 +221,15 @@ impl Handle {
         *self.informed_in.lock() == Some(run)
     }
 
+    fn is_sure_in(&self, run: Run) -> bool {
+        *self.sure_in.lock() == Some(run)
+    }
+
     fn seen(&self) -> seen::Seen {
-        // The position is read last, so that it takes in all that the other two say.
-        let informed_in = *self.informed_in.lock();
+        // The position is read last, so that it takes in all that the others say.
+        let (informed_in, first_run) = (*self.informed_in.lock(), self.first_run.get().copied());
         let held = *self.held.borrow();
-        seen::Seen { position: self.position.load(Relaxed), held, informed_in }
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in, first_run }
     }
 
     fn has_published(&self) -> bool {

@@ -42,6 +42,8 @@ pub struct Seen {
     pub held: Option<u64>,
     /// Its position takes in every change that was confirmed before this run of the store.
     pub informed_in: Option<Run>,
+    /// The first in which its process was informed. What it has witnessed since is in its memory.
+    pub first_run: Option<Run>,
 }
 
 pub fn peers(hub: &Hub) -> Vec<ServerId> {
@@ -78,6 +80,13 @@ pub async fn get_informed(hub: &Hub, run: Run) {
     let is_enough = answers.len() >= peers.len().div_ceil(2)
         && (answers.len() + WITNESSES >= peers.len()
             || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
+    // A server that has started in this run may have an old disk, or an empty one.
+    let first_runs =
+        answers.values().map(|it| it.first_run).chain([hub.facts.first_run.get().copied()]);
+    let (members, ran_on) = (peers.len() + 1, first_runs.flatten().filter(|it| *it != run).count());
+    if is_enough && ran_on + witnesses_among(members) > members {
+        *hub.facts.sure_in.lock() = Some(run);
+    }
     if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
         note_informed(hub, run);
     }
@@ -86,6 +95,7 @@ pub async fn get_informed(hub: &Hub, run: Run) {
 /// A run cannot go back, so this also holds for a process that replaces this one, as at a patch.
 pub(super) fn note_informed(hub: &Hub, run: Run) {
     *hub.facts.informed_in.lock() = Some(run);
+    hub.facts.first_run.get_or_init(|| run);
     let informed = json!([hub.cluster.id, run, hub.facts.position.load(Relaxed)]);
     process::pass_on(INFORMED_VARIABLE, informed.to_string());
 }
@@ -94,6 +104,11 @@ fn inherited_position(hub: &Hub, run: Run) -> Option<u64> {
     let (cluster, of, position): (u64, Run, u64) =
         serde_json::from_str(&std::env::var(INFORMED_VARIABLE).ok()?).ok()?;
     (cluster == hub.cluster.id && of == run).then_some(position)
+}
+
+/// The fewest that a confirmed change has, with the server that has made it.
+pub(super) fn witnesses_among(members: usize) -> usize {
+    (members - 1).clamp(2, WITNESSES + 1).min(members)
 }
 
 /// Swaps positions with those peers.

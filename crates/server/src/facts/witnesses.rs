@@ -76,7 +76,7 @@ async fn ask_around(hub: &Hub, position: u64, found: &mut BTreeSet<ServerId>) ->
 /// Any servers that satisfy [`seen::get_informed`] must include a witness, or else one that has run on in
 /// touch with this one. Two witnesses suffice only where one crash leaves no third.
 fn are_enough(witnesses: usize, up: usize, members: usize) -> bool {
-    up >= members.div_ceil(2) && witnesses >= (members - 1).clamp(2, WITNESSES + 1).min(members)
+    up >= members.div_ceil(2) && witnesses >= seen::witnesses_among(members)
 }
 
 async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {

@@ -1,6 +1,10 @@
 //! Records that speak of the log itself. Each is the deletion of a name that no fact can have, so every
 //! build can read it. None is ever purged.
 
+use std::ops::Range;
+
+use super::log::Record;
+
 /// An operator has given up every earlier change that this log lacks.
 pub const ACCEPTED_LOSS: &str = "\taccepted";
 /// The same, from builds that renewed no fact afterwards.
@@ -25,6 +29,15 @@ pub(super) fn fence_prefix(cluster: u64) -> String {
 /// The first change in each run of the store begins with a marker of this name, then the run, and then
 /// where the log had ended. Its writer knew of no change between that position and the marker.
 pub(super) const GAP: &str = "\tgap ";
+/// It comes before that position if its writer has made sure that no change in the gap was confirmed.
+pub(super) const VOID: &str = "void ";
+
+/// The revisions that a record says are in a gap, and whether that is void.
+pub(super) fn gap_of(record: &Record) -> Option<(Range<u64>, bool)> {
+    let (_run, rest) = record.name.strip_prefix(GAP)?.split_once(' ')?;
+    let ended_at: u64 = rest.strip_prefix(VOID).unwrap_or(rest).parse().ok()?;
+    Some((ended_at + 1..record.revision, rest.starts_with(VOID)))
+}
 
 pub(super) fn is_marker(name: &str) -> bool {
     name == EARLIER_BUILDS_LOSS || name.starts_with('\t')
