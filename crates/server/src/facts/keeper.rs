@@ -191,6 +191,11 @@ impl Keeper {
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
     fn try_changes(&mut self, changes: &mut Vec<Change>, is_in_doubt: bool) -> Result<()> {
         let unix_ms = self.runtime.block_on(self.hub.unix_ms()).context(NO_DATE)?;
+        // However long this thread then stalls, the commit fails if any later change has been made.
+        let is_late = |it: &mut Change| it.expires_unix_ms.is_some_and(|it| it < unix_ms);
+        for late in changes.extract_if(.., is_late) {
+            late.reply.send(Err(Refusal::unavailable("the change has waited too long"))).ok();
+        }
         let mut holding = self.hub.facts.holding();
         self.gate.check(&self.hub, &self.runtime, holding.mirror().fence(self.hub.cluster.id))?;
         holding.place(&self.hub)?;

@@ -53,6 +53,8 @@ pub struct Change {
     accepts_loss: bool,
     /// Who is to make them if they lose a race here.
     writer: Option<ServerId>,
+    /// See [`writer::PassedOn`].
+    expires_unix_ms: Option<u64>,
     reply: oneshot::Sender<Answer<Outcome>>,
 }
 
@@ -151,13 +153,21 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
 /// Returns once the store has the edits, and the servers' disks would show it if the store lost them.
 pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
     let writer = writer::find(hub).await;
-    submit(hub, |reply| Change { edits, accepts_loss: false, writer, reply }).await
+    submit(hub, |reply| Change { edits, accepts_loss: false, writer, expires_unix_ms: None, reply })
+        .await
 }
 
-/// The same, but it tries here until it wins. A loss is accepted only if the edits are made.
+/// The same, as the writer.
+pub async fn change_for_peer(hub: &Hub, change: writer::PassedOn) -> Answer<Vec<Fact>> {
+    let (edits, expires_unix_ms) = (change.edits, Some(change.expires_unix_ms));
+    submit(hub, |reply| Change { edits, accepts_loss: false, writer: None, expires_unix_ms, reply })
+        .await
+}
+
+/// Like [`change`], but it tries here until it wins. A loss is accepted only if the edits are made.
 pub async fn change_here(hub: &Hub, edits: Vec<Edit>, accepts_loss: bool) -> Answer<Vec<Fact>> {
     let changes_no_fact = edits.iter().all(|it| it.name.starts_with(receipts::PREFIX));
-    let change = |reply| Change { edits, accepts_loss, writer: None, reply };
+    let change = |reply| Change { edits, accepts_loss, writer: None, expires_unix_ms: None, reply };
     // This word is for when servers are away. If the store loses it, the doubt only comes back.
     if accepts_loss && changes_no_fact {
         return hub.facts.ask(|reply| Job::Change(change(reply))).await.map(|_| Vec::new());
@@ -171,7 +181,7 @@ async fn submit(
 ) -> Answer<Vec<Fact>> {
     let (saved, head) = match hub.facts.ask(|reply| Job::Change(change(reply))).await? {
         Outcome::Made(saved, head) => (saved, head),
-        Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
+        Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, edits).await,
     };
     witnesses::gather(hub, head.position).await?;
     // A server that met a later run of the store may have asked the witnesses before they knew.

@@ -7,8 +7,10 @@
 use std::time::Duration;
 
 use reqwest::Method;
+use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
 use surefoot_node::status::Condition;
+use tokio::time::{Instant, sleep_until};
 
 use super::Edit;
 use crate::api::{Fact, Problem};
@@ -19,6 +21,16 @@ use crate::hub::Hub;
 pub const EDITS_PATH: &str = "/internal/v1/facts/edits";
 /// A writer that has just died closes no connection.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The writer begins no commit later than this. The rest of the patience allows for the skew of two dates.
+const LIFE_MS: u64 = 1_700;
+
+/// A change on its way to the writer.
+#[derive(Serialize, Deserialize)]
+pub struct PassedOn {
+    pub edits: Vec<Edit>,
+    /// By then the backend may have been refused, and have made a later change that this would undo.
+    pub expires_unix_ms: u64,
+}
 
 /// The first server that is fit, unless that is this one. Servers that disagree only race more.
 pub async fn find(hub: &Hub) -> Option<ServerId> {
@@ -27,17 +39,24 @@ pub async fn find(hub: &Hub) -> Option<ServerId> {
     fit.map(|it| it.member.id).min().filter(|it| *it != hub.me.id)
 }
 
-pub async fn pass_on(hub: &Hub, writer: ServerId, edits: &[Edit]) -> Answer<Vec<Fact>> {
+pub async fn pass_on(hub: &Hub, writer: ServerId, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
     let failed = |why: &dyn std::fmt::Display| {
         Refusal::unavailable(format!("the change was passed to server {}: {why}", writer.0))
     };
     let call = hub.call(Method::POST, writer, EDITS_PATH).ok_or_else(|| failed(&"it has left"))?;
+    let expires_unix_ms = hub.unix_ms().await.ok_or_else(Refusal::no_date)? + LIFE_MS;
+    let (change, expired_at) = (PassedOn { edits, expires_unix_ms }, Instant::now() + PATIENCE);
     let answer = async {
-        let response = call.timeout(PATIENCE).json(edits).send().await?;
+        let response = call.timeout(PATIENCE).json(&change).send().await?;
         Ok(match response.status() {
             status if status.is_success() => Ok(response.json().await?),
             status => Err(Refusal(status, response.json::<Problem>().await?.error)),
         })
     };
-    answer.await.map_err(|why: reqwest::Error| failed(&why))?
+    let answer: reqwest::Result<_> = answer.await;
+    // A connection that has broken may still deliver the change.
+    if answer.as_ref().is_err_and(|it| !it.is_connect()) {
+        sleep_until(expired_at).await;
+    }
+    answer.map_err(|why| failed(&why))?
 }

@@ -131,13 +131,13 @@ pub async fn witness(State(hub): Shared, Json(position): Json<u64>) -> Answer<()
 
 pub async fn passed_on(
     State(hub): Shared,
-    Json(edits): Json<Vec<Edit>>,
+    Json(change): Json<facts::writer::PassedOn>,
 ) -> Answer<Json<Vec<Fact>>> {
     check_game(&hub)?;
-    if !edits.is_sorted_by(|first, next| first.name < next.name) {
+    if !change.edits.is_sorted_by(|first, next| first.name < next.name) {
         return Err(Refusal::bad_request("the edits must name each fact once, in order"));
     }
-    facts::change_here(&hub, edits, false).await.map(Json)
+    facts::change_for_peer(&hub, change).await.map(Json)
 }
 
 pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {

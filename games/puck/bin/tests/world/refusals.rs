@@ -39,6 +39,29 @@ fn no_change_is_refused_for_the_sake_of_one_that_was_never_made() {
     }
 }
 
+/// The network, or a writer that was frozen, can hold such a change for minutes.
+#[test]
+fn a_change_that_reaches_the_writer_after_its_refusal_is_not_made() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let secrets = Secrets::load(Some(&studio.path("secrets.toml"))).unwrap();
+    let (cluster, writer) =
+        (admin.cluster().unwrap().id, &admin.status().unwrap().servers[0].member);
+    let delete_door = |expires_unix_ms: u64| {
+        let change = json!({"edits": [{"name": "door"}], "expires_unix_ms": expires_unix_ms});
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let request = http.post(format!("http://{}/internal/v1/facts/edits", writer.admin));
+        let request = request.header("surefoot-cluster", cluster).header("surefoot-patches", 0);
+        let request = request.header("surefoot-server", writer.id.0).json(&change);
+        request.bearer_auth(secrets.admin[0].reveal()).send().unwrap()
+    };
+    admin.change_facts([door("door", OpenDoor::region(), WorldTime(1))]).unwrap();
+    wait_until("it is refused", || delete_door(1).text().unwrap().contains("waited too long"));
+    assert_eq!(admin.facts().unwrap().len(), 1);
+    wait_until("one in time is made", || delete_door(u64::MAX).status().is_success());
+    assert_eq!(admin.facts().unwrap(), []);
+}
+
 #[test]
 fn a_request_that_is_refused_accepts_no_loss() {
     let (mut studio, at) =
