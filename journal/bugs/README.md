@@ -106,7 +106,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Mended |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
-| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
+| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
 
 ### Tools that mislead
 
@@ -321,6 +321,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`cut-patch-keeps-quarantine`](cut-patch-keeps-quarantine.md) | Mended |
 | [`deposed-primary-gives-412`](deposed-primary-gives-412.md) | Mended |
 | [`patch-puts-facts-in-doubt`](patch-puts-facts-in-doubt.md) | Mended |
+| [`late-put`](late-put.md) | Mended |
 
 ## Found before `9f52cbd2`
 
