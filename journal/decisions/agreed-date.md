@@ -29,6 +29,6 @@ At first two seconds were enough. A tester set all clocks back by 12 s, and a se
 ## What it costs
 
 - A worker that leads nothing now asks each other server twice a second, as a leader did already. Gossip is a few bytes shorter.
-- If all servers start and no majority of their clocks agrees, as with two against two, every shard stalls until the clocks are mended. `status` says so.
+- If all servers start and no majority of their clocks agrees, as with two against two, every shard stalls until the clocks are mended. `status` says so. [A tie that stood before they stopped](../bugs/tie-bars-restart.md) is the exception.
 - While most of the servers that are up have the same wrong clock, and no member remembers a date, their provisional date is wrong.
 - After a hypervisor's pause that its guest does not notice, the date trails until the next vote, for up to 0.7 s. It was 0.1 s.

@@ -40,6 +40,8 @@ pub(crate) struct Clocks {
     pub own: u64,
     /// Its date, if most members have agreed on that.
     pub firm: Option<u64>,
+    /// Its machine's wall clock, less the error that it had before the server last stopped.
+    pub corrected: u64,
 }
 
 /// How many servers could vote, this one among them.
@@ -70,6 +72,8 @@ impl Reading {
 /// Each clock is held as an *offset*: its Unix time, in milliseconds, at the worker's time zero.
 pub(crate) struct WallClock {
     own: u64,
+    /// How far `own` was ahead of the date before the server last stopped.
+    last_error_ms: i64,
     agreed: Option<u64>,
     /// Whether most members have agreed on it. If only those that were up have, a tie ends it.
     is_firm: bool,
@@ -87,6 +91,7 @@ impl WallClock {
         let own = unix_ms.saturating_sub(now.millis());
         WallClock {
             own,
+            last_error_ms: 0,
             agreed: None,
             is_firm: false,
             readings: BTreeMap::new(),
@@ -108,6 +113,17 @@ impl WallClock {
         Duration::from_millis(gained_ms)
     }
 
+    /// Takes the last [`WallClock::error_ms`] of the server's previous process.
+    pub fn recall_error(&mut self, error_ms: i64) {
+        self.last_error_ms = error_ms;
+    }
+
+    /// How far the machine's clock is ahead of the date, if most members have agreed on that.
+    #[inline]
+    pub fn error_ms(&self) -> Option<i64> {
+        self.agreed.filter(|_| self.is_firm).map(|it| self.own.wrapping_sub(it).cast_signed())
+    }
+
     /// A server has started. It may be the one that lets shards be claimed, and it may outvote a
     /// provisional date, which must then name no era.
     pub fn await_newcomer(&mut self, now: Time) {
@@ -118,7 +134,8 @@ impl WallClock {
 
     pub fn tell(&self, now: Time) -> Clocks {
         let own = self.own.saturating_add(now.millis());
-        Clocks { own, firm: self.unix_ms(now).filter(|_| self.is_firm) }
+        let corrected = own.saturating_sub_signed(self.last_error_ms);
+        Clocks { own, firm: self.unix_ms(now).filter(|_| self.is_firm), corrected }
     }
 
     /// Takes another server's answer to a question of `asked_at`.
@@ -155,12 +172,14 @@ impl WallClock {
             // Two must be able to begin, or no operator could recover from the loss of the rest.
             false => (up / 2 + 1).max(members.min(2)),
         };
-        let is_in_calendar = Era(0).next(median.saturating_add(now.millis()) / 1_000).is_some();
-        let is_carried = is_in_calendar && members > 0 && ayes >= needed && 2 * ayes > votes.len();
+        let is_carried =
+            is_in_calendar(now, median) && members > 0 && ayes >= needed && 2 * ayes > votes.len();
         let is_firm = is_carried && (self.is_firm || ayes > (members / 2).max(1));
         // A dissenter may be right, if those that are away would outvote the rest.
         let is_carried = is_firm || (is_carried && ayes == votes.len());
-        match self.latest_firm().filter(|_| !is_firm) {
+        let recalled = || self.date_before_the_stop(now, members);
+        let standing = || self.latest_firm().or_else(recalled);
+        match (!is_firm).then(standing).flatten() {
             Some(standing) => (self.agreed, self.is_firm) = (Some(standing), true),
             None => (self.agreed, self.is_firm) = (is_carried.then(|| self.slew(median)), is_firm),
         }
@@ -210,6 +229,20 @@ impl WallClock {
         let theirs =
             self.readings.values().filter_map(|it| Some(self.offset_of(it, it.clocks.firm?)));
         theirs.chain(self.agreed.filter(|_| self.is_firm)).max()
+    }
+
+    /// The date that stood before all servers stopped, if every member's clock bears it out by being
+    /// as far from it as it was then. One that has been set since then no longer agrees.
+    fn date_before_the_stop(&self, now: Time, members: usize) -> Option<u64> {
+        let ours = self.own.saturating_sub_signed(self.last_error_ms);
+        let theirs = self.readings.values().map(|it| {
+            let (least, most) = it.bounds(it.clocks.corrected);
+            if (least..=most).contains(&ours) { ours } else { least }
+        });
+        let votes = Vec::from_iter(theirs.chain([ours]));
+        let (&earliest, &latest) = votes.iter().min().zip(votes.iter().max())?;
+        let is_unanimous = (2..=votes.len()).contains(&members) && latest - earliest <= SKEW_MS;
+        (is_unanimous && is_in_calendar(now, earliest)).then_some(earliest)
     }
 
     /// A small fall is followed by a millisecond a vote, so that no later token seems the older.
@@ -262,6 +295,10 @@ impl WallClock {
     pub fn is_far_ahead(&self, now: Time, bar_unix_ms: u64) -> bool {
         self.unix_ms(now).is_some_and(|date| bar_unix_ms > date.saturating_add(2 * SKEW_MS))
     }
+}
+
+fn is_in_calendar(now: Time, offset: u64) -> bool {
+    Era(0).next(offset.saturating_add(now.millis()) / 1_000).is_some()
 }
 
 /// The earliest date that no token can have at `unix_ms`, even from a clock that is ahead.

@@ -20,7 +20,8 @@ impl Voter {
         self.now += 2 * VOTES_FOR;
         let (now, members) = (self.now, self.members);
         for (id, (own, firm)) in (1..).zip(peers) {
-            let clocks = Clocks { own: own + now.millis(), firm: firm.map(|it| it + now.millis()) };
+            let (own, firm) = (own + now.millis(), firm.map(|it| it + now.millis()));
+            let clocks = Clocks { own, firm, corrected: own };
             self.clock.hear(now, ServerId(id), now, clocks);
         }
         self.clock.vote(now, Electorate { members, up: peers.len() + 1, quorum: members / 2 + 1 });
@@ -65,7 +66,8 @@ fn late_answers_do_not_put_the_date_back() {
         voter.after_clocks(&[DATE; 2]);
         let (asked_at, mut clock) = (voter.now, voter.clock);
         let now = asked_at + Duration::from_millis(late_ms);
-        let clocks = Clocks { own: DATE + asked_at.millis(), firm: None };
+        let own = DATE + asked_at.millis();
+        let clocks = Clocks { own, firm: None, corrected: own };
         (1..=2).for_each(|id| clock.hear(now, ServerId(id), asked_at, clocks));
         clock.vote(now, Electorate { members: 3, up: 3, quorum: 2 });
         assert_eq!(clock.unix_ms(Time(0)), Some(DATE));

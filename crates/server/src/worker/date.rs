@@ -1,8 +1,8 @@
 //! A worker's date, as the other threads read it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use surefoot_game::Time;
 use surefoot_net::thread::BootInstant;
@@ -24,6 +24,8 @@ pub struct SharedDate {
     passed_ms: AtomicU64,
     thawed_ms: AtomicU64,
     last_freeze_ms: AtomicU64,
+    clock_error_ms: AtomicI64,
+    knows_clock_error: AtomicBool,
 }
 
 impl SharedDate {
@@ -37,6 +39,18 @@ impl SharedDate {
             self.thawed_ms.store(now.millis(), Relaxed);
         }
         self.passed_ms.store(now.millis(), Release);
+    }
+
+    pub(super) fn publish_clock_error(&self, error_ms: Option<i64>) {
+        if let Some(error_ms) = error_ms {
+            self.clock_error_ms.store(error_ms, Relaxed);
+            self.knows_clock_error.store(true, Release);
+        }
+    }
+
+    /// The latest [`surefoot_node::Worker::clock_error_ms`] that there has been.
+    pub fn clock_error_ms(&self) -> Option<i64> {
+        self.knows_clock_error.load(Acquire).then(|| self.clock_error_ms.load(Relaxed))
     }
 
     /// Whether a request that is read now may have waited in its socket for a second or more.

@@ -65,6 +65,27 @@ fn two_clocks_that_disagree_name_no_era_of_their_own() {
 }
 
 #[test]
+fn a_restart_of_all_needs_nobody_while_two_clocks_of_four_are_ahead() {
+    let mut rig = Rig::started(4);
+    for server in [0, 1] {
+        rig.signal(server, Signal::TERM);
+        rig.wait(server);
+        rig.start_with_its_clock_off_by(server, "+1h");
+        wait_until("it is back", || rig.admin(server).status().is_ok_and(|it| it.is_protected()));
+        let noted = rig.configs[server].data.join("clock-error-ms");
+        wait_until("it has noted its clock's error", || noted.exists());
+    }
+    (0..4).for_each(|server| rig.signal(server, Signal::TERM));
+    (0..4).for_each(|server| _ = rig.wait(server));
+    (0..2).for_each(|server| rig.start_with_its_clock_off_by(server, "+1h"));
+    (2..4).for_each(|server| rig.start(server));
+    let admin = rig.admin(0);
+    wait_until("all shards go on", || admin.status().is_ok_and(|it| it.is_protected()));
+    let shards = admin.status().unwrap().shards;
+    assert!(shards.iter().all(|it| it.era.began_before(unix_ms() + 60_000)), "{shards:?}");
+}
+
+#[test]
 fn a_machine_whose_clock_is_wrong_adopts_no_store() {
     let mut rig = Rig::started(2);
     rig.stop_all();

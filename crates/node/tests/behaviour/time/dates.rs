@@ -183,6 +183,46 @@ fn two_servers_that_start_alone_and_disagree_begin_no_era_until_a_third_decides(
     assert!(cluster.placement.1.era.began_before(cluster.unix_ms() + MINUTE_MS));
 }
 
+/// Stops four servers, two of whose clocks are a day ahead, and starts them with these `errors`.
+fn restart_at_a_tie(errors: [u64; 4]) -> Cluster<4> {
+    let mut cluster = Cluster::<4>::new(Default::default());
+    cluster.players.clear();
+    let set_clocks = |cluster: &mut Cluster<4>, errors: [u64; 4]| {
+        let (now, date) = (cluster.now, cluster.unix_ms());
+        let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+        workers.zip(errors).for_each(|(it, error)| it.set_wall_clock(now, date + error));
+    };
+    set_clocks(&mut cluster, [DAY_MS, 0, DAY_MS, 0]);
+    cluster.run(200);
+    let workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    let saved = Vec::from_iter(workers.map(|it| it.clock_error_ms().unwrap()));
+    (0..4).for_each(|server| cluster.stop(server));
+    (0..4).for_each(|server| cluster.start(server));
+    set_clocks(&mut cluster, errors);
+    let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+    workers.zip(saved).for_each(|(it, error_ms)| it.recall_clock_error(error_ms));
+    (0..3).for_each(|_| cluster.run(200));
+    cluster
+}
+
+#[test]
+fn a_restart_of_all_goes_on_at_the_right_date_if_a_tie_is_as_it_was_or_has_been_mended() {
+    for errors in [[DAY_MS, 0, DAY_MS, 0], [0, 0, DAY_MS, 0], [0; 4]] {
+        let cluster = restart_at_a_tie(errors);
+        assert!(cluster.placement.1.era > Era(0), "{errors:?}");
+        for worker in cluster.servers.iter().flat_map(|it| &it.worker) {
+            assert!(worker.unix_ms(cluster.now).unwrap().abs_diff(cluster.unix_ms()) < 100);
+        }
+    }
+}
+
+#[test]
+fn a_tie_between_clocks_that_were_set_while_all_were_stopped_begins_no_era() {
+    for errors in [[0, DAY_MS, 0, DAY_MS], [DAY_MS, DAY_MS, 0, 0], [2 * DAY_MS, 0, DAY_MS, 0]] {
+        assert_eq!(restart_at_a_tie(errors).placement.1.era, Era(0), "{errors:?}");
+    }
+}
+
 /// To the leader, it is the same if the others' clocks run slow.
 #[test]
 fn a_leader_whose_clock_runs_fast_gives_its_players_only_the_agreed_time() {
