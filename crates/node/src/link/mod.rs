@@ -5,6 +5,7 @@ pub mod datagram;
 mod failure_detector;
 pub mod links;
 mod loss;
+mod member_record;
 pub mod message;
 mod order;
 pub mod parcel;
