@@ -57,6 +57,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn await_sync(disk: &mut Disk) -> Result<(), String> {
     loop {
         match disk.poll() {
+            Some(Event::Full) => return Err("the disk is full".into()),
             Some(Event::Failed(reason)) => return Err(reason),
             Some(_) => return Ok(()),
             None => thread::park(),

@@ -124,7 +124,7 @@ impl Journal {
     fn commit(&mut self, shared: &Shared, group: &mut Vec<Batch>, bytes: usize) -> io::Result<()> {
         let Some(last) = group.last().map(|batch| batch.number) else { return Ok(()) };
         // First, because the same frame may replace or forget the replica.
-        group.iter().try_for_each(|batch| set_aside(&shared.directory, batch))?;
+        group.iter().try_for_each(|batch| set_aside(shared, batch))?;
         if group.iter().any(|batch| !batch.ops.is_empty()) {
             self.write_frame(shared, group)?;
         }
@@ -143,15 +143,17 @@ impl Journal {
         let number = self.head.synced.next();
         let file = match self.file.take() {
             Some(file) if self.layout.end < shared.options.segment_bytes.max(1) => file,
-            _ => self.roll(&shared.directory, number)?,
+            _ => self.roll(shared, number)?,
         };
         let mut end = self.layout.end;
         let size = self.writer.write((self.head.stamp, number), batches, |blocks| {
-            file.write_all_at(blocks, end).map(|()| end += blocks.len() as u64)
+            shared.when_there_is_room(|| file.write_all_at(blocks, end))?;
+            end += blocks.len() as u64;
+            Ok(())
         })?;
         file.sync_data()?;
         self.head.synced = number;
-        self.head.write(&self.head_file)?;
+        shared.when_there_is_room(|| self.head.write(&self.head_file))?;
 
         shared.bytes_written.fetch_add(end - self.layout.end, Relaxed);
         self.layout.end += size;
@@ -163,25 +165,26 @@ impl Journal {
 
     /// Starts a segment, in an old file if there is one: a write over blocks that exist changes
     /// no metadata, which halves the cost of its sync.
-    fn roll(&mut self, directory: &Directory, first: FrameNumber) -> io::Result<File> {
+    fn roll(&mut self, shared: &Shared, first: FrameNumber) -> io::Result<File> {
+        let directory = &shared.directory;
         // As many spares as there were live segments will do for the next round of checkpoints.
         let wanted_spares = self.layout.live.len();
         self.layout.retire();
         if let Some(oldest) = self.layout.live.front().filter(|it| it.first != self.head.first) {
             // The head lets go of a segment before its file is touched, or it would seem lost.
             self.head.first = oldest.first;
-            self.head.write(&self.head_file)?;
+            shared.when_there_is_room(|| self.head.write(&self.head_file))?;
             self.head_file.sync_data()?;
         }
         let path = directory.segment_path(first);
         if let Some(spare) = self.layout.spares.pop() {
-            fs::rename(directory.segment_path(spare), &path)?;
+            shared.when_there_is_room(|| fs::rename(directory.segment_path(spare), &path))?;
         }
         // One at a time, because replies are waiting.
         if self.layout.spares.len() > wanted_spares {
             fs::remove_file(directory.segment_path(self.layout.spares.remove(0)))?;
         }
-        let file = open_segment(&path)?;
+        let file = shared.when_there_is_room(|| open_segment(&path))?;
         directory.sync()?;
         self.layout.begin_segment(first);
         Ok(file)
@@ -213,14 +216,13 @@ fn when_a_descriptor_is_free(open: impl Fn() -> io::Result<File>) -> io::Result<
     }
 }
 
-fn set_aside(directory: &Directory, batch: &Batch) -> io::Result<()> {
+fn set_aside(shared: &Shared, batch: &Batch) -> io::Result<()> {
     for op in &batch.ops {
         let Op::SetAside { shard, bytes } = op else { continue };
-        let kept_in = directory.new_place_aside()?;
-        let file = when_a_descriptor_is_free(|| {
-            File::create(kept_in.join(format!("shard-{}.copy", shard.0)))
-        })?;
-        file.write_all_at(&batch.bytes[bytes.clone()], 0)?;
+        let kept_in = shared.when_there_is_room(|| shared.directory.new_place_aside())?;
+        let path = kept_in.join(format!("shard-{}.copy", shard.0));
+        let file = shared.when_there_is_room(|| when_a_descriptor_is_free(|| File::create(&path)))?;
+        shared.when_there_is_room(|| file.write_all_at(&batch.bytes[bytes.clone()], 0))?;
         file.sync_all()?;
         when_a_descriptor_is_free(|| File::open(&kept_in))?.sync_all()?;
         tracing::error!(shard = shard.0, kept_in = %kept_in.display(), "set a copy aside");

@@ -1,8 +1,10 @@
 //! What the worker and the disk's thread have in common.
 
+use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
 
 use surefoot_node::disk::{Batch, Event, Op};
 use surefoot_node::draft::Draft;
@@ -10,10 +12,14 @@ use surefoot_node::draft::Draft;
 use crate::Options;
 use crate::directory::Directory;
 
+const TRY_FULL_DISK_EVERY: Duration = Duration::from_millis(100);
+
 pub(crate) struct Shared {
     pub directory: Directory,
     pub options: Options,
     pub closing: AtomicBool,
+    /// Whether the worker has stopped and waits for the disk, which then no longer waits for room.
+    pub is_awaited: AtomicBool,
     pub bytes_written: AtomicU64,
     pub syncs: AtomicU64,
     pub slowest_sync_us: AtomicU64,
@@ -33,6 +39,7 @@ impl Shared {
             directory,
             options,
             closing: AtomicBool::default(),
+            is_awaited: AtomicBool::default(),
             bytes_written: AtomicU64::default(),
             syncs: AtomicU64::default(),
             slowest_sync_us: AtomicU64::default(),
@@ -81,6 +88,24 @@ impl Shared {
         }
     }
 
+    /// Repeats `write` for as long as the disk is full. It must not sync: a write that was refused
+    /// has lost nothing, but a sync that failed may have.
+    pub fn when_there_is_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut is_reported = false;
+        loop {
+            let is_last_try = self.is_awaited.load(Relaxed) || self.failure().is_some();
+            match write() {
+                Err(error) if is_for_lack_of_room(&error) && !is_last_try => {
+                    if !std::mem::replace(&mut is_reported, true) {
+                        self.emit(Event::Full);
+                    }
+                    std::thread::sleep(TRY_FULL_DISK_EVERY);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Stops the disk for good. After a failed sync nobody can say what the disk holds, so there
     /// is no second try.
     pub fn fail(&self, reason: impl ToString) {
@@ -92,6 +117,10 @@ impl Shared {
     pub fn failure(&self) -> Option<&String> {
         self.failure.get()
     }
+}
+
+fn is_for_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// What it adds to the backlog.

@@ -74,6 +74,12 @@ fn a_stepped_wall_clock_changes_nothing() {
 }
 
 #[test]
+fn play_goes_on_by_itself_once_disks_that_were_all_full_have_room() {
+    let fault = "action = 'disk_full', target = 'all', expect = 'resume'";
+    trial("", &lasting(fault)).assert_nothing_lost();
+}
+
+#[test]
 fn a_full_disk_loses_nothing() {
     trial("--saved disk", &lasting("action = 'disk_full'")).assert_played_through(0);
 }

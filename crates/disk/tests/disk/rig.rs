@@ -54,6 +54,7 @@ impl Rig {
                     assert!(synced < number && number <= self.submitted);
                     synced = number;
                 }
+                Event::Full => panic!("the disk is full"),
                 Event::Failed(reason) => panic!("{reason}"),
             }
         }

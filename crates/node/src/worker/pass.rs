@@ -123,6 +123,8 @@ impl<G: Game> Worker<G> {
             if let Some(replica) =
                 shard.core.replica.as_mut().filter(|it| it.checkpoint_due() <= cx.env.now)
                 && checkpointed < CHECKPOINT_SESSIONS
+                // They would pile up in memory, until the disk was given up for its backlog.
+                && !cx.io.disk.is_full()
             {
                 replica.begin_checkpoint(cx);
                 checkpointed += 1 + replica.sessions.len();
