@@ -27,7 +27,7 @@ pub(crate) enum Cause {
     Loss,
     /// Most of its players have been carried for a while.
     Players,
-    /// It is far behind, though it has slowed its players down as far as it can.
+    /// It is far behind, though it has slowed its players down as far as it can, or its links lag.
     Slowness,
     /// It cannot use the player store.
     Store,

@@ -37,8 +37,12 @@ pub(super) const IS_POLICED: u32 = 64;
 pub(super) const HAS_ONLY_LOSSY_LINKS: u32 = 128;
 /// "Your datagrams are lost however few they are."
 pub(super) const LOSES_BY_CHANCE: u32 = 256;
-const HELD_SHIFT: u32 = 9;
-const HELD_UNIT: Duration = Duration::from_micros(16);
+/// "Many of your datagrams come too far out of order to be used."
+pub(super) const IS_SCRAMBLED: u32 = 512;
+/// "Our link lags, and I have another that is prompt."
+pub(super) const LAGS_ALONE: u32 = 1024;
+const HELD_SHIFT: u32 = 11;
+const HELD_UNIT: Duration = Duration::from_micros(64);
 
 /// Who sends a datagram to whom, and which of the sender's it is.
 #[derive(Clone, Copy)]

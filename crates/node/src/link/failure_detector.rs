@@ -10,7 +10,7 @@ use surefoot_game::Time;
 
 use super::datagram::{ASKS_ECHO, Echo, Preamble};
 use super::rtt::RttEstimator;
-use crate::tuning::MOST_EXTRA_PATIENCE;
+use crate::tuning::{LAGGING_ROUND_TRIP, MOST_EXTRA_PATIENCE};
 
 /// A link is watched for this long after the last call of [`FailureDetector::watch`].
 const WATCH_FOR: Duration = Duration::from_millis(200);
@@ -20,6 +20,8 @@ const CHECK_AFTER: Duration = Duration::from_millis(300);
 const CHECK_PATIENCE: Duration = Duration::from_millis(600);
 /// An echo that is older than this is no measure of the round trip.
 const OLDEST_ECHO: Duration = Duration::from_secs(1);
+/// Echoes that have waited out a freeze all come at once, so late ones must keep coming for this long.
+const LAG_SHOWS_WITHIN: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct FailureDetector {
@@ -29,6 +31,11 @@ pub(super) struct FailureDetector {
     our_time: Option<u32>,
     owes_echo: bool,
     rtt: RttEstimator,
+    /// The last round trip that was measured.
+    pub latest_round_trip: Duration,
+    /// Since when every round trip has been too long to play by, and whether that has lasted.
+    late_since: Option<Time>,
+    pub lags: bool,
     /// Whether its present silence has been reported.
     is_suspected: bool,
     /// Silence is counted from here: the arrival of the latest echo, or else the start of the watch.
@@ -150,6 +157,10 @@ impl FailureDetector {
         (self.trusted_at, self.checked_since) = (self.trusted_at.max(now), None);
         self.reached_at = Time(now.0.saturating_sub(held.as_nanos() as u64));
         let age = Duration::from_micros((now.micros() as u32).wrapping_sub(time).into());
-        Some(self.rtt.measure(now, age.saturating_sub(held).min(OLDEST_ECHO)))
+        self.latest_round_trip = age.saturating_sub(held).min(OLDEST_ECHO);
+        let is_late = self.latest_round_trip > LAGGING_ROUND_TRIP;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        self.lags = self.late_since.is_some_and(|since| now - since > LAG_SHOWS_WITHIN);
+        Some(self.rtt.measure(now, self.latest_round_trip))
     }
 }

@@ -16,6 +16,7 @@ const MOST_FROM: f32 = 0.82;
 const ABOUT_HALF: f32 = 0.55;
 const HEAVY_FROM: f32 = 0.3;
 const HEAVY_UNTIL: f32 = 0.1;
+const SCRAMBLED_FROM: f32 = 0.3;
 /// Beyond each of these shares, datagrams are worth doubling once more. That leaves a few percent.
 const DOUBLE_FROM: [f32; 3] = [0.05, 0.2, 0.4];
 /// The share of a light loss often dips, so the first doubling ends only here.
@@ -40,6 +41,9 @@ pub(super) struct Loss {
     is_noticeable: bool,
     mean_gap: f32,
     pub is_hopeless: bool,
+    /// The share that came after they had been given up, and whether that is heavy.
+    late_share: f32,
+    pub is_scrambled: bool,
     /// How many have come since the last gap.
     run: u8,
     came_at: Time,
@@ -89,8 +93,11 @@ impl Loss {
         self.share < HEAVY_UNTIL && !self.flaps()
     }
 
-    /// A datagram that was taken for lost has come after all. Jitter is not this measure's business.
+    /// A datagram that was taken for lost has come after all. No copy would have come sooner, so it
+    /// counts in a share of its own.
     pub fn note_latecomer(&mut self) {
+        self.late_share += (1.0 - self.late_share) / LONG_MEMORY;
+        self.is_scrambled |= self.late_share > SCRAMBLED_FROM;
         self.share = (self.share - (1.0 - self.share) / MEMORY).max(0.0);
     }
 
@@ -116,6 +123,8 @@ impl Loss {
         // Left to itself, the share would sink into the denormal numbers, which are slow.
         self.share = (self.share - self.share / MEMORY).max(f32::EPSILON);
         self.steady_share = (self.steady_share - self.steady_share / LONG_MEMORY).max(f32::EPSILON);
+        self.late_share = (self.late_share - self.late_share / LONG_MEMORY).max(f32::EPSILON);
+        self.is_scrambled &= self.late_share > HEAVY_UNTIL;
         self.is_heavy = self.share > if self.is_heavy { HEAVY_UNTIL } else { HEAVY_FROM };
         self.is_noticeable =
             self.share > if self.is_noticeable { DOUBLE_UNTIL } else { DOUBLE_FROM[0] };

@@ -30,6 +30,8 @@ pub(super) struct Resequencer {
     delivered: Option<Place>,
     pub loss: Loss,
     reordered_at: Option<Time>,
+    /// A bit for each sequence that was passed over, and has not come since.
+    missing: [u64; 4],
     /// By number: the sequence, when it came, and its body.
     held: BTreeMap<u64, (u8, Time, Vec<u8>)>,
 }
@@ -40,7 +42,10 @@ impl Resequencer {
     pub fn admit(&mut self, now: Time, place: Place, body: &[u8]) -> Result<bool, Dropped> {
         if self.delivered.is_some_and(|last| place.number <= last.number) {
             self.reordered_at = Some(now);
-            self.loss.note_latecomer();
+            // A network that duplicates datagrams, or a stranger who replays them, costs us none.
+            if self.set_missing(place.sequence, false) {
+                self.loss.note_latecomer();
+            }
             return Err(Dropped::Replayed);
         }
         let is_first = self.held.first_key_value().is_none_or(|(first, _)| place.number < *first);
@@ -59,8 +64,19 @@ impl Resequencer {
     #[inline]
     fn deliver(&mut self, came_at: Time, place: Place) {
         if let Some(last) = self.delivered.replace(place) {
-            self.loss.note(came_at, place.sequence.wrapping_sub(last.sequence).wrapping_sub(1));
+            let gap = place.sequence.wrapping_sub(last.sequence).wrapping_sub(1);
+            self.loss.note(came_at, gap);
+            (0..=gap).for_each(|by| _ = self.set_missing(place.sequence.wrapping_sub(by), by > 0));
         }
+    }
+
+    /// Returns whether it was missing before.
+    #[inline]
+    fn set_missing(&mut self, sequence: u8, is_missing: bool) -> bool {
+        let (word, bit) = (&mut self.missing[usize::from(sequence / 64)], 1 << (sequence % 64));
+        let was_missing = *word & bit != 0;
+        *word = if is_missing { *word | bit } else { *word & !bit };
+        was_missing
     }
 
     fn is_next(&self, sequence: u8) -> bool {

@@ -14,7 +14,7 @@ use super::order::{Place, Resequencer};
 use super::repetition::{Repetition, Room, note_of_copy};
 use crate::map::Peer;
 use crate::outbox::Datagrams;
-use crate::tuning::HEARTBEAT;
+use crate::tuning::{HEARTBEAT, LAGGING_ROUND_TRIP, TARGET_DELAY};
 
 /// A link that has brought no echo for this long may be losing too much for its peer to say so.
 const UNANSWERED_AFTER: Duration = Duration::from_millis(75);
@@ -93,6 +93,23 @@ impl PeerLink {
     /// Whether many datagrams are lost, in either direction.
     pub fn is_lossy(&self) -> bool {
         self.order.loss.is_heavy() || self.says(LOSES_MANY)
+    }
+
+    /// Whether its datagrams come too late to play by, in either direction.
+    #[inline]
+    pub fn lags(&self) -> bool {
+        let is_scrambled = self.order.loss.is_scrambled || self.says(IS_SCRAMBLED);
+        // What overtakes within a moment may be spread over several paths, as on every other link.
+        self.detector.lags || (is_scrambled && self.detector.rtt().smoothed() > TARGET_DELAY)
+    }
+
+    /// Whether it shows that another link's lag is not everybody's. One that carries little is seldom
+    /// scrambled, so its round trips must be steady too.
+    #[inline]
+    pub fn is_prompt(&self) -> bool {
+        self.detector.latest_round_trip < LAGGING_ROUND_TRIP / 3
+            && self.detector.rtt().jitter() < HEARTBEAT
+            && !self.lags()
     }
 
     /// Whether datagrams are lost because they are too many, in either direction.
@@ -195,9 +212,10 @@ impl PeerLink {
     fn flags(&self, now: Time, surveyed: u32) -> u32 {
         // Nobody is to step aside on our word for loss that may be a shortage.
         let withheld = flag(HAS_CLEAN_LINK, self.repetition.policing.is_suspected(now));
-        surveyed & !withheld
+        surveyed & !withheld & !flag(LAGS_ALONE, !self.lags())
             | flag(LOSES_MANY, self.order.loss.is_heavy())
             | flag(STILL_LOSES, self.order.loss.goes_on())
+            | flag(IS_SCRAMBLED, self.order.loss.is_scrambled)
             | flag(IS_POLICED, self.repetition.has_found_limit())
             | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
     }

@@ -112,6 +112,6 @@ pub(super) fn is_quiet(now: Time, link: &PeerLink) -> bool {
         && !link.repetition.policing.remembers_a_loss(now)
 }
 
-fn is_heard(now: Time, link: &PeerLink) -> bool {
+pub(super) fn is_heard(now: Time, link: &PeerLink) -> bool {
     link.heard_at().is_some_and(|at| now - at < LOSS_SHOWS_WITHIN)
 }
