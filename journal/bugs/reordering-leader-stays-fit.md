@@ -1,31 +1,29 @@
 # `reordering-leader-stays-fit`
 
-Open. If a server's datagrams to the others overtake each other by 150 ms, its players pause for over 2 s, and it stays `fit`.
+Mended. If a server's datagrams to the others overtook each other by 150 ms, its players paused for over 2 s, and it stayed `fit`.
 
-A tester, a model, found it with real processes. It takes one fault: one server's datagrams to its peers take 75 to 225 ms, and overtake each other.
+## How it showed
 
-## How it shows
-
-7 to 11 of 60 players paused, for up to 7 s. In the run whose logs were read, the server stayed `fit` and kept all its shards.
-
-Runs that showed it: 3 of 4; 0 of 2 with a steady 225 ms. 60 ± 48 ms gave 0.56 s, and 20 ± 20 ms nothing.
-
-## The promise
-
-T3, O23.
+A tester, a model, found it with real processes. One server's datagrams to its peers took 75 to 225 ms. Then 7 to 11 of 60 players paused, for up to 7 s, in 3 runs of 4. A steady 225 ms was harmless.
 
 ## Cause
 
-`Resequencer` (node/src/link/order.rs) waits 25 ms at most, and drops latecomers. `Loss::note_latecomer` then takes them off the count of losses, although they were dropped. So no sensor fires. This is from reading.
+A link waits 25 ms at most for a gap to fill, and drops what comes later. Those datagrams were taken off the count of losses, and only the quickest gave a round trip. So the link seemed to lose nothing, and to take under 100 ms.
+
+## Fix
+
+Such datagrams count in a share of their own. Beyond a third, [the link lags](../decisions/lagging-links.md), as in `slow-leader-keeps-shards`.
+
+Counting them as lost had been tried, and undone: the delay made the server seem short of network, which excuses loss.
 
 ## Elsewhere
 
-`is_lossy` and `is_well_connected` go by that count.
+A duplicate or a replayed datagram was taken for a latecomer too, and so hid a real loss. Now only one that was missing counts, and only once.
 
-## Proposed cure
+## Tests
 
-Counting dropped latecomers as lost was tried, and undone. On a simulated clock, the leader still had not stepped aside after 3 s. By reading, the delay makes it seem short of network, which `is_losing_alone` excuses.
+`so_does_one_whose_datagrams_overtake_each_other` and `a_link_that_repeats_old_datagrams_does_not_lag`, in `crates/node/tests/behaviour/slow_links.rs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/links/reordering-leader-stays-fit.py) is expected to fail. It shows only in some runs.
+40 bytes for each link.

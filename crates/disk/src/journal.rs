@@ -221,7 +221,8 @@ fn set_aside(shared: &Shared, batch: &Batch) -> io::Result<()> {
         let Op::SetAside { shard, bytes } = op else { continue };
         let kept_in = shared.when_there_is_room(|| shared.directory.new_place_aside())?;
         let path = kept_in.join(format!("shard-{}.copy", shard.0));
-        let file = shared.when_there_is_room(|| when_a_descriptor_is_free(|| File::create(&path)))?;
+        let file =
+            shared.when_there_is_room(|| when_a_descriptor_is_free(|| File::create(&path)))?;
         shared.when_there_is_room(|| file.write_all_at(&batch.bytes[bytes.clone()], 0))?;
         file.sync_all()?;
         when_a_descriptor_is_free(|| File::open(&kept_in))?.sync_all()?;

@@ -71,12 +71,20 @@ fn moves(cluster: &Cluster<4>) -> u64 {
     workers.flat_map(|it| it.counters().moves.values()).sum()
 }
 
-fn assert_relieved(followers: u8, are_slow: fn(&Datagram) -> bool, delay: (u32, i64), seconds: u32) {
+fn assert_relieved(
+    followers: u8,
+    are_slow: fn(&Datagram) -> bool,
+    delay: (u32, i64),
+    seconds: u32,
+) {
     let mut cluster = busy_cluster(followers);
     let (line, before) = (growing_delay(&cluster, are_slow, delay), moves(&cluster));
     let pause = worst_pause(&mut cluster, seconds * SECOND, line);
     let (load, moves) = (load(&cluster, SLOW), moves(&cluster) - before);
-    println!("{followers} followers, {delay:?}: {pause} passes, {moves} moves, {:?}", load.condition);
+    println!(
+        "{followers} followers, {delay:?}: {pause} passes, {moves} moves, {:?}",
+        load.condition
+    );
     assert!(pause <= 2 * SECOND && load.shards == 0 && moves <= 12);
     assert_ne!(load.condition, Condition::Fit);
     assert!(cluster.players.iter().all(|it| it.audit.findings().violations.is_empty()));
