@@ -47,13 +47,3 @@ fn players_do_not_pause_for_long_while_links_are_lossy_and_servers_are_short_of_
     let pause = longest_pause(&mut short_of_cpu(), 15 * SECOND, lose(0, 88, |_, _| true));
     assert!(pause <= 2 * SECOND, "lossy-and-short: a pause of {pause} passes");
 }
-
-#[test]
-#[should_panic(expected = "unreachable-and-short")]
-fn a_server_that_no_player_can_reach_steps_aside_although_all_are_short_of_cpu() {
-    let mut cluster = short_of_cpu();
-    let leader = cluster.leader();
-    let cut = |it: &mut Cluster| it.from_players.retain(|it| it.to != ports(leader).players);
-    longest_pause(&mut cluster, 6 * SECOND, cut);
-    assert_ne!(cluster.leader(), leader, "unreachable-and-short: it still leads");
-}

@@ -9,6 +9,7 @@ use surefoot_node::settings::{Saved, Settings};
 use surefoot_node::status::{Condition, Load, ShardHealth, StoreHealth};
 use surefoot_wire::ShardId;
 
+use crate::carrying::cut_from_players;
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports, record};
 use crate::disks::fail_disk;
@@ -208,4 +209,33 @@ fn a_far_server_becomes_a_follower_while_a_near_one_commits() {
     cluster.servers[dead].worker = None;
     assert!(longest_pause(&mut cluster, 10 * SECOND, &line) < SECOND / 2);
     assert_eq!(replicas(&cluster), [leader, near, far]);
+}
+
+fn twenty_players() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..20).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    cluster
+}
+
+#[test]
+fn a_server_that_no_player_can_reach_steps_aside_although_all_are_short_of_cpu() {
+    let mut cluster = twenty_players();
+    cluster.servers.iter_mut().for_each(|it| it.pass.backlogged = true);
+    cluster.run(100);
+    let leader = cluster.leader();
+    longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_ne!(cluster.leader(), leader);
+}
+
+/// Every link has a short queue that stands. It delays no reply enough to send a player to a follower.
+#[test]
+fn so_does_one_that_no_player_hears_while_all_are_mildly_overloaded() {
+    let (mut cluster, line) = (twenty_players(), delay_by(|_, _| 1));
+    let leader = cluster.leader();
+    longest_pause(&mut cluster, SECOND / 5, &line);
+    assert!(load(&cluster, leader).level > 0);
+    cluster.players.iter_mut().for_each(|it| it.deaf_to = vec![ports(leader).players]);
+    longest_pause(&mut cluster, 6 * SECOND, &line);
+    assert_ne!(cluster.leader(), leader);
 }
