@@ -12,7 +12,8 @@ use surefoot_game::Time;
 
 use super::store_watch::RECONNECTED_WITHIN;
 use crate::gossip::ClusterView;
-use crate::status::Condition;
+use crate::rank::Rank;
+use crate::status::{Condition, Load};
 use crate::tuning::{FIRST_EJECTION, GOSSIP_SPREADS_WITHIN, REFUSING_LEVEL};
 
 /// To step aside again within this, after coming back, is a relapse.
@@ -77,6 +78,9 @@ pub(crate) struct OutlierPolicy {
     uninformed_until: Time,
     was_aside_at: Option<Time>,
     relapses: u32,
+    /// When it last came back early because logins were being refused.
+    recalled_at: Option<Time>,
+    may_be_recalled: bool,
 }
 
 impl OutlierPolicy {
@@ -115,7 +119,14 @@ impl OutlierPolicy {
         // A worker whose trouble may be over is better than none to a fleet that is overloaded.
         let is_needed =
             !found[cause] && view.fit_elsewhere().all(|(_, load)| load.level >= REFUSING_LEVEL);
-        if is_informed && (is_needed || !can_be_spared(view, cause)) {
+        // A few accounts may have been most of its players. Among a full fleet's they no longer are, so
+        // one more try is fair. If that fails too, the cut is real.
+        let is_recalled = cause == Cause::Players
+            && self.may_be_recalled
+            && !found[cause]
+            && view.fit_elsewhere().any(|(_, load)| refuses_logins(load));
+        if is_informed && (is_needed || is_recalled || !can_be_spared(view, cause)) {
+            self.recalled_at = is_recalled.then_some(now).or(self.recalled_at);
             self.until.clear();
             return None;
         }
@@ -124,17 +135,22 @@ impl OutlierPolicy {
     }
 
     fn begin(&mut self, now: Time) {
+        self.may_be_recalled = self.recalled_at.is_none_or(|at| now - at > FIRST_EJECTION);
         let is_relapse = self.was_aside_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
         self.relapses = if is_relapse { MOST_DOUBLINGS.min(self.relapses + 1) } else { 0 };
     }
 }
 
-/// Half of the servers that are up may be aside at once: those with the gravest causes, and then the
+fn refuses_logins(load: &Load) -> bool {
+    load.level >= REFUSING_LEVEL || (1..=load.sessions).contains(&load.session_limit)
+}
+
+/// Half of the servers that are in service may be aside at once: those with the gravest causes, and then the
 /// lowest IDs. So neither a fault that many share, nor cheats who ask to be carried, can empty the fleet.
 fn can_be_spared(view: &ClusterView, ours: Cause) -> bool {
-    let (mut up, mut ahead) = (BTreeSet::new(), BTreeSet::new());
     let me = view.me().worker.server;
-    for (peer, load) in view.alive() {
+    let (mut up, mut ahead) = (BTreeSet::from([me]), BTreeSet::new());
+    for (peer, load) in view.alive().filter(|(_, it)| it.as_follower() > Rank::Leaving) {
         let (server, mut causes) = (peer.worker.server, (0..Cause::LENGTH).map(Cause::from_usize));
         up.insert(server);
         if server != me
