@@ -14,6 +14,10 @@ A worker stepped aside for its carried players only at level 0. Those of a worke
 
 Overload now excuses a worker only if it explains the carrying: within the last 1.2 s its own queues have held players up for over 100 ms, and some datagram has come to its players' port.
 
+## Elsewhere
+
+A leader did not count the players who had their carriers from before it led. A server that they could not reach therefore kept a shard that came back to it. The test of `accounts-move-shards` showed that.
+
 ## What is left
 
 A worker that is over 100 ms behind, and that still gets some datagrams, cannot tell a cut from its own slowness. Its players are carried meanwhile. If it alone is that slow, it is ejected.

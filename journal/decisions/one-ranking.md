@@ -35,6 +35,16 @@ None of these was built, so they have no numbers.
 
 `founder_of` still takes every fit worker. All servers lack the coordinator for a moment as they start, and the first to have it would found every shard.
 
+## The server's own choosers
+
+| Chooser | Verdict |
+| --- | --- |
+| `writer::find` | It took the first fit server, even one that lacked the store or a date, and so refused every change of facts that raced. It now takes the best |
+| `can_take_over`, before an operator's word | It counted a drained server, so a loss was accepted that nobody could carry out. It now needs two that can follow, and one of them with the coordinator |
+| `can_be_spared` | It counted servers that were not in service: see [`accounts-move-shards`](../bugs/accounts-move-shards.md). A blind successor counts, since a leader serves on until another claims |
+| `has_successors`, in a stop | Sound. A blind successor counts, so a stop waits up to 20 s for the coordinator rather than leave its players without a leader |
+| `peers_that_are_up` | Sound. A witness counts only once it has answered that its disk has the note, and the next is asked if it does not. One with a stalled disk costs a change 300 ms |
+
 ## The simulator
 
 It had never told a worker that it lacks the coordinator, so no seed could have met these ranks. It now does, after 3 s, as a real server notices.

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 31] = [
+const PACKAGES: [(&str, &str); 29] = [
     ("etcd-server", "command -v etcd"),
     ("etcd-client", "command -v etcdctl"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
@@ -21,8 +21,6 @@ const PACKAGES: [(&str, &str); 31] = [
     ("strace", "command -v strace"),
     ("procps", "command -v sysctl"),
     ("openssl", "command -v openssl"),
-    ("vde-switch", "command -v vde_switch"),
-    ("vde-wirefilter", "command -v wirefilter"),
     ("golang-go", "command -v go"),
     ("chromium", HAS_CHROMIUM),
     ("npm", "npm --version"),

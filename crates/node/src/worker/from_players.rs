@@ -192,6 +192,9 @@ impl<G: Game> Worker<G> {
         bytes: &mut [u8],
         out: &mut Outbox,
     ) {
+        if from.carrier.is_none() {
+            self.note_reached(now);
+        }
         self.handle_players(now, &mut [PlayerPacket { from, bytes }], out);
     }
 

@@ -231,9 +231,9 @@ fn a_server_that_no_player_can_reach_steps_aside_although_all_are_short_of_cpu()
 /// Every link has a short queue that stands. It delays no reply enough to send a player to a follower.
 #[test]
 fn so_does_one_that_no_player_hears_while_all_are_mildly_overloaded() {
-    let (mut cluster, line) = (twenty_players(), delay_by(|_, _| 1));
+    let (mut cluster, line) = (twenty_players(), delay_by(|_, _| 2));
     let leader = cluster.leader();
-    longest_pause(&mut cluster, SECOND / 5, &line);
+    longest_pause(&mut cluster, SECOND, &line);
     assert!(load(&cluster, leader).level > 0);
     cluster.players.iter_mut().for_each(|it| it.deaf_to = vec![ports(leader).players]);
     longest_pause(&mut cluster, 6 * SECOND, &line);

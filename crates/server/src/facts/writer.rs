@@ -4,12 +4,14 @@
 //! again by itself, a cluster could make only one change a commit, and would never work off a backlog.
 //! A change that meets no other is made where it arrives, and so depends on no other server.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
-use surefoot_node::status::Condition;
+use surefoot_node::rank::Rank;
+use surefoot_node::status::Load;
 use tokio::time::{Instant, sleep_until};
 
 use super::Edit;
@@ -32,11 +34,21 @@ pub struct PassedOn {
     pub expires_unix_ms: u64,
 }
 
-/// The first server that is fit, unless that is this one. Servers that disagree only race more.
+/// The writer, unless that is this server. Servers that disagree only race more.
 pub async fn find(hub: &Hub) -> Option<ServerId> {
     let servers = hub.recent_servers().await?;
-    let fit = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition == Condition::Fit));
-    fit.map(|it| it.member.id).min().filter(|it| *it != hub.me.id)
+    let loads = servers.iter().flat_map(|it| it.loads.iter().map(|load| (it.member.id, load)));
+    best(loads).filter(|it| *it != hub.me.id)
+}
+
+/// The first of the fit servers that are best placed to commit a change.
+fn best<'a>(loads: impl Iterator<Item = (ServerId, &'a Load)>) -> Option<ServerId> {
+    // While all lack the coordinator, their ranks hide which also lack the store or the date.
+    let demerits = |(id, load): &(ServerId, &Load)| {
+        (!load.store.is_reached(), load.lacks_date, Reverse(load.as_leader()), *id)
+    };
+    let fit = loads.filter(|(_, load)| load.as_leader() > Rank::LastResort);
+    fit.min_by_key(demerits).map(|(id, _)| id)
 }
 
 pub async fn pass_on(hub: &Hub, writer: ServerId, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
@@ -59,4 +71,21 @@ pub async fn pass_on(hub: &Hub, writer: ServerId, edits: Vec<Edit>) -> Answer<Ve
         sleep_until(expired_at).await;
     }
     answer.map_err(|why| failed(&why))?
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_node::status::{Condition, StoreHealth};
+
+    use super::*;
+
+    #[test]
+    fn a_fit_server_that_would_refuse_every_change_is_passed_over() {
+        for lacks_coordinator in [false, true] {
+            let fit = Load { condition: Condition::Fit, lacks_coordinator, ..Load::default() };
+            let (store, lacks_date) = (StoreHealth::Unavailable, true);
+            let loads = [Load { store, ..fit }, Load { lacks_date, ..fit }, fit, fit];
+            assert_eq!(best((0..).map(ServerId).zip(&loads)), Some(ServerId(2)));
+        }
+    }
 }

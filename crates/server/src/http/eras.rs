@@ -12,7 +12,8 @@ use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::map::{Placement, Proposal, ServerId};
-use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
+use surefoot_node::rank::Rank;
+use surefoot_node::status::{Condition, Load, ServerStatus, ShardHealth, ShardStatus, Status};
 use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
@@ -344,9 +345,7 @@ fn is_absent(server: &ServerStatus) -> bool {
 /// The decision is final, and is carried out by whichever servers are up first. Written while
 /// none could act on it, it would pass over the better replicas of those that start later.
 async fn await_two_servers(hub: &Hub, deadline: Instant) -> Answer<()> {
-    while !hub.coordinator.is_reachable()
-        || status(hub).await?.servers.iter().filter(|it| can_lead(it)).count() < 2
-    {
+    while !hub.coordinator.is_reachable() || !can_take_over(&status(hub).await?.servers) {
         if Instant::now() > deadline {
             let why = "nothing was done: the coordinator and at least two servers must be up";
             return Err(Refusal::unavailable(why));
@@ -356,9 +355,11 @@ async fn await_two_servers(hub: &Hub, deadline: Instant) -> Answer<()> {
     Ok(())
 }
 
-fn can_lead(server: &ServerStatus) -> bool {
-    use Condition::{CutOffFromPeers, DiskTrouble, Down};
-    server.loads.iter().any(|it| !matches!(it.condition, Down | CutOffFromPeers | DiskTrouble))
+/// It takes one server that can claim a shard, and another to follow it.
+fn can_take_over(servers: &[ServerStatus]) -> bool {
+    let is_able = |load: &&Load| load.as_follower() > Rank::Unable;
+    servers.iter().filter(|it| it.loads.iter().any(|it| is_able(&it))).count() >= 2
+        && servers.iter().flat_map(|it| &it.loads).filter(is_able).any(|it| !it.lacks_coordinator)
 }
 
 async fn status(hub: &Hub) -> Answer<Status> {
