@@ -24,6 +24,13 @@ and each write carries the count of breaks for which it is meant.
 If every server knew one member only, that member's crash would be a break for all, and a server on the same machine could not answer. We looked at "all members but one", and dropped it:
 a follower that is cut off from etcd commits without seeing its own naming, so one absent leader can be the only one who knows. Instead, servers ask etcd for its members, and follow those that the configuration leaves out.
 
+Nor do the others' seals prove anything when one disk is bad after an orderly stop. The model finds a lost grant as soon as one member is not waited for (`Flaw::AllButOneSuffice`), and no cleverer rule can tell these two histories apart:
+
+1. Servers A, B and M stop, and M's disk is lost.
+2. A and B stop. M runs on, a new server joins it, and the two confirm states in M's shards. Then etcd is put back to before that server joined, and M's disk is lost.
+
+A and B hold the same bytes in both, and so does etcd. So does the player store, until one of those players is written. To go on would silently lose the second history's states, so the stall stays, and an operator's word ends it.
+
 ## How the roll is called
 
 | Option | Writes when N servers start | Verdict |

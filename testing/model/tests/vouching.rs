@@ -5,7 +5,7 @@
 //! on its objection. No operator speaks.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use surefoot_coordinator::roll_call::{ASK_EVERY, Post, Question, RollCall};
+use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt, Post, Question, RollCall};
 use surefoot_game::Time;
 use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
 
@@ -22,6 +22,8 @@ enum Flaw {
     CopiedQuestionsCount,
     /// A member speaks to a server of which it has not heard.
     StrangersAreAnswered,
+    /// One member that is absent, or has lost its disk, is not waited for.
+    AllButOneSuffice,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -140,7 +142,13 @@ impl State {
 
     fn read(&mut self, at: usize, flaw: Option<Flaw>) -> Option<()> {
         self.hear(at, flaw)?;
-        self.servers[at].process.as_mut()?.poll(Time(0));
+        let roll_call = self.servers[at].process.as_mut()?;
+        let lacks_one =
+            |it: Doubt| it.absent.len() + it.forgetful.len() == 1 && !it.vouchers.is_empty();
+        if flaw == Some(Flaw::AllButOneSuffice) && roll_call.doubt().is_some_and(lacks_one) {
+            roll_call.take_operators_word();
+        }
+        roll_call.poll(Time(0));
         Some(())
     }
 
@@ -307,6 +315,7 @@ fn each_rule_of_the_roll_call_is_needed() {
         (Flaw::StrangersAreAnswered, ONE_FOUNDER),
         (Flaw::NonceIsKept, TWO_FOUNDERS),
         (Flaw::CopiedQuestionsCount, TWO_FOUNDERS),
+        (Flaw::AllButOneSuffice, TWO_FOUNDERS),
     ] {
         let checker = Bounds { flaw: Some(flaw), ..bounds }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
