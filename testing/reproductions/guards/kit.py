@@ -1,1 +1,0 @@
-../clocks/clockkit.py
