@@ -200,9 +200,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Mended |
 | [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Mended |
 | [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Mended |
-| [`tie-bars-restart`](tie-bars-restart.md) | Open |
-| [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Open |
-| [`reordering-leader-stays-fit`](reordering-leader-stays-fit.md) | Open |
+| [`tie-bars-restart`](tie-bars-restart.md) | Mended |
+| [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Mended |
+| [`reordering-leader-stays-fit`](reordering-leader-stays-fit.md) | Mended |
 | [`renewal-takes-minutes`](renewal-takes-minutes.md) | Open |
 | [`upgrade-without-store`](upgrade-without-store.md) | Mended |
 | [`deaf-zone-bars-facts`](deaf-zone-bars-facts.md) | Mended |
@@ -322,6 +322,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`deposed-primary-gives-412`](deposed-primary-gives-412.md) | Mended |
 | [`patch-puts-facts-in-doubt`](patch-puts-facts-in-doubt.md) | Mended |
 | [`late-put`](late-put.md) | Mended |
+| [`accounts-move-shards`](accounts-move-shards.md) | Mended |
+| [`all-disks-full`](all-disks-full.md) | Mended |
+| [`spare-by-shards-alone`](spare-by-shards-alone.md) | Mended |
+| [`wide-servers`](wide-servers.md) | Mended |
 
 ## Found before `9f52cbd2`
 
@@ -534,6 +538,6 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
-| [`unreachable-and-short`](unreachable-and-short.md) | Open |
+| [`unreachable-and-short`](unreachable-and-short.md) | Mended |
 | [`restless-carriers`](restless-carriers.md) | Mended |
 | [`resume-piles-up`](resume-piles-up.md) | Mended |
