@@ -12,6 +12,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A change of facts lands after its refusal | [`refused-change-made-by-repeat`](bugs/refused-change-made-by-repeat.md). One that has only timed out may still land, unless it has `if_revision` |
 | A stop, a backup or an adoption gives up unread events in silence | [`events-left-in-silence`](bugs/events-left-in-silence.md). They are now reported, and still not carried over |
 | A late copy of a command that got 410 is applied | [`refused-command-lands-late`](bugs/refused-command-lands-late.md) |
+| The dry run leaves out the pending commands of online and deleted players | [`closed-patch-skips-online`](bugs/closed-patch-skips-online.md) |
 | One player or shard fails a whole list | [`one-fails-the-list`](bugs/one-fails-the-list.md) |
 | A rewind with a radius near the whole range misses a player | [`rewind-misses-arrival`](bugs/rewind-misses-arrival.md), which names one remainder |
 | `/v1/near` omits a silent shard | [`near-says-nobody`](bugs/near-says-nobody.md) |
@@ -64,7 +65,6 @@ One trial of a zone's loss failed, and its output was not kept. Ten repeats lost
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - `adopt-store`, when both its clock and the store's are wrong. A kick after most clocks have fallen by over an hour. A player's time after most were ahead.
 - A server of `9f52cbd2` that is cut off during the upgrade, and stores a fact.
-- The dry run leaves out the pending commands of online and deleted players, which is so by reading.
 - A client that is told that it has replaced itself, or that sleeps through its quarantine and release.
 - A backup that is overwritten in place during its restore. A restored player's old inputs in the quarantine's list.
 - A row that gets ten minutes old across a failover in a backlog.

@@ -32,8 +32,8 @@ In a closed world the dry run asks each leader for its players in memory, with t
 
 To write everybody to the store while the world is closed was weighed. It would load the store in every patch, just as all log in again.
 
-An open world still uses the feed, which the servers of `9f52cbd2` have too.
+An open world is asked in the same way. Its feeds lacked pending commands, and could miss a shard that moved between two of them. They remain only for the upgrade from `9f52cbd2`. The commands that wait for a deleted player are tried too.
 
 ## Test
 
-`a_third_build_is_tried_on_those_who_were_online_when_the_world_closed`.
+`a_third_build_is_tried_on_those_who_were_online_when_the_world_closed`, and `the_dry_run_tries_the_commands_that_wait_for_a_deleted_player`.

@@ -28,7 +28,11 @@ impl<G: Game> SavedPlayer<G> {
 
     /// The same for a player in a leader's memory, with its pending commands.
     pub fn resident(player: &Player, version: u32, patched: &Cluster) -> Option<Self> {
-        let mut saved = SavedPlayer::online(player.session, version, &player.state, patched)?;
+        let mut saved = match player.state.is_empty() && version >= patched.game.version {
+            true => SavedPlayer(Session::tombstone(player.session)),
+            false => SavedPlayer::online(player.session, version, &player.state, patched)?,
+        };
+        saved.0.is_deleted = player.state.is_empty();
         if let Some(commands) = &player.commands {
             saved.0.change_commands(|log| log.pending.clone_from(&commands.pending));
         }
@@ -38,6 +42,11 @@ impl<G: Game> SavedPlayer<G> {
     /// Who it is.
     pub fn id(&self) -> SessionId {
         self.0.id
+    }
+
+    /// Whether it was deleted, and has no command that a patch would migrate.
+    pub fn has_nothing_to_try(&self) -> bool {
+        self.0.is_deleted && !(self.needs_migration() && self.0.has_pending_commands())
     }
 
     /// Whether a leader would migrate it, and so find out by itself if that fails.

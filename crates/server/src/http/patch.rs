@@ -34,6 +34,9 @@ pub struct Progress {
     pub staged: Vec<String>,
     /// Whether the world is closed, and any version of the game could read this server's disks.
     pub is_settled: bool,
+    /// Whether it has [`RESIDENTS_PATH`]. The servers of `9f52cbd2` do not.
+    #[serde(default)]
+    pub lists_residents: bool,
 }
 
 /// While the world is closed for a switch, to ask is also what makes the workers settle their disks.
@@ -53,6 +56,7 @@ pub async fn progress(State(hub): Shared) -> Json<Progress> {
         vouched_record: record.map(|it| it.version).filter(|_| hub.coordinator.is_reachable()),
         staged,
         is_settled,
+        lists_residents: true,
     })
 }
 

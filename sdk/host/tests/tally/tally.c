@@ -60,6 +60,10 @@ static const char *migrate(const void *world, uint32_t from, uint64_t session, c
     return MIGRATES ? NULL : "it is too old";
 }
 
+#ifdef DROPS_COMMANDS
+static bool migrate_command(const void *world, uint32_t from, const void *old, void *command) { return false; }
+#endif
+
 static const char *validate(const void *world, const void *state) {
     return ((const State *)state)->x > LEVEL ? "it is outside the level" : NULL;
 }
@@ -70,6 +74,9 @@ const SurefootRules *surefoot_rules(void) {
         .state_bytes = sizeof(State), .input_bytes = 2, .command_bytes = sizeof(Command),
         .load_world = load_world, .spawn = spawn, .step = step, .command = command, .position = position,
         .migrate = migrate, .validate = validate,
+#ifdef DROPS_COMMANDS
+        .migrate_command = migrate_command,
+#endif
         .has_clock = FACTS, .clock_offset = offsetof(State, clock), .fact_slots = FACTS, .fact_bytes = 8,
     };
 #ifdef SLOW_START /* The first server to switch is the last to serve. */

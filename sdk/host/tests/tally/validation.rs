@@ -41,6 +41,21 @@ fn nor_has_one_that_was_cut_short_between_its_reports_and_its_opening() {
 }
 
 #[test]
+fn the_dry_run_tries_the_commands_that_wait_for_a_deleted_player() {
+    let world = World::new();
+    let forgetful = world.build("-DVERSION=2 -DDROPS_COMMANDS");
+    world.walk(1);
+    world.admin.delete(PLAYER, "gone").unwrap();
+    world.send(1, Fault::None);
+    // In memory, and then in the store.
+    for _ in 0..2 {
+        let printed = world.patch(&forgetful, &["--dry-run"], 0);
+        assert!(printed.contains("1 pending commands would be listed as lost"), "{printed}");
+        wait_until("it is offline", || world.admin.online().unwrap() == 0);
+    }
+}
+
+#[test]
 fn a_third_build_is_tried_on_those_who_were_online_when_the_world_closed() {
     let world = World::new();
     let playing = world.first.play(&world.admin);

@@ -14,7 +14,7 @@ use surefoot_node::store::{Op, Request, Row};
 use surefoot_store::Port;
 use surefoot_wire::ShardId;
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, Round};
 use crate::api::Subscription;
 use crate::cli::tester::Tester;
 use crate::cli::{show_progress, summary};
@@ -46,34 +46,16 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, is_open: bool) -> Result<Fi
     crate::serve::process::abort_on_panic();
     let running = fleet.record()?.cluster;
     let patched = Cluster { game: game.identity(), ..running.clone() };
-    let (mut findings, mut online) = (Findings::default(), BTreeSet::new());
-    let (mut tester, round) = (Tester::start(game.shared())?, fleet.ask_all());
-    // One that is cut off goes by an old map, and would call its former shards missing.
-    for member in &fleet.members_in(&round, |it| is_open && round.leads(it.server)) {
-        let wanted = Subscription {
-            local: Some(true),
-            state: Some(true),
-            hz: Some(1),
-            ..Default::default()
-        };
-        let mut frames = fleet.client_of(member)?.feed(&wanted)?.take(FRAMES_TRIED);
-        let frame = frames.find(|it| it.missing_shards.is_empty());
-        let frame =
-            frame.with_context(|| format!("server {} does not show its players", member.id.0))?;
-        online.extend(frame.players.iter().map(|it| it.session));
-        let players = frame.players.into_iter().map(|it| {
-            let (state, version) =
-                (hex::decode(it.state.unwrap_or_default()), running.game.version);
-            let read = |state: Vec<u8>| SavedPlayer::online(it.session, version, &state, &patched);
-            (it.session, version, state.ok().and_then(read))
-        });
-        findings.try_all(&mut tester, players)?;
-    }
-    if !is_open {
-        online = try_residents(&mut findings, &mut tester, fleet, &running, &patched).context(
-            "cannot try those who were online when the world closed: patch back to the old build first",
-        )?;
-    }
+    let (mut findings, mut tester) = (Findings::default(), Tester::start(game.shared())?);
+    let (round, clusters) = (fleet.ask_all(), (&running, &patched));
+    let online = if is_open && !round.answers.values().all(|it| it.lists_residents) {
+        try_feeds(&mut findings, &mut tester, (fleet, &round), clusters)?
+    } else {
+        try_residents(&mut findings, &mut tester, fleet, clusters).context(match is_open {
+            true => "cannot try the online players",
+            false => "cannot try those who were online: patch back to the old build first",
+        })?
+    };
     let next_shard = AtomicU32::new(0);
     let read = || try_stored(game, fleet, &patched, &online, &next_shard);
     std::thread::scope(|scope| {
@@ -85,13 +67,44 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, is_open: bool) -> Result<Fi
     })
 }
 
-/// A closed world has no feed, and has not written its players to the store. Returns who they are.
+/// For the upgrade from `9f52cbd2`, whose servers show only the states of those who play.
+fn try_feeds<G: Game>(
+    findings: &mut Findings,
+    tester: &mut Tester<G>,
+    (fleet, round): (&Fleet, &Round),
+    (running, patched): (&Cluster, &Cluster),
+) -> Result<BTreeSet<SessionId>> {
+    let mut tried = BTreeSet::new();
+    // One that is cut off goes by an old map, and would call its former shards missing.
+    for member in &fleet.members_in(round, |it| round.leads(it.server)) {
+        let wanted = Subscription {
+            local: Some(true),
+            state: Some(true),
+            hz: Some(1),
+            ..Default::default()
+        };
+        let mut frames = fleet.client_of(member)?.feed(&wanted)?.take(FRAMES_TRIED);
+        let frame = frames.find(|it| it.missing_shards.is_empty());
+        let frame =
+            frame.with_context(|| format!("server {} does not show its players", member.id.0))?;
+        tried.extend(frame.players.iter().map(|it| it.session));
+        let players = frame.players.into_iter().map(|it| {
+            let (state, version) =
+                (hex::decode(it.state.unwrap_or_default()), running.game.version);
+            let read = |state: Vec<u8>| SavedPlayer::online(it.session, version, &state, patched);
+            (it.session, version, state.ok().and_then(read))
+        });
+        findings.try_all(tester, players)?;
+    }
+    Ok(tried)
+}
+
+/// Tries the players in the leaders' memory, whose rows may be old, and returns who they are.
 fn try_residents<G: Game>(
     findings: &mut Findings,
     tester: &mut Tester<G>,
     fleet: &Fleet,
-    running: &Cluster,
-    patched: &Cluster,
+    (running, patched): (&Cluster, &Cluster),
 ) -> Result<BTreeSet<SessionId>> {
     let (client, mut tried) = (fleet.client()?, BTreeSet::new());
     for shard in (0..running.shards).map(ShardId) {
@@ -106,7 +119,7 @@ fn try_residents<G: Game>(
                 let version = it.earlier_version.unwrap_or(running.game.version);
                 (it.session, version, SavedPlayer::resident(it, version, patched))
             };
-            findings.try_all(tester, page.iter().filter(|it| !it.state.is_empty()).map(read))?;
+            findings.try_all(tester, page.iter().map(read))?;
         }
     }
     Ok(tried)
@@ -129,8 +142,7 @@ fn try_stored<G: Game>(
             let rows = scan(fleet, &port, (patched.id, ShardId(shard)), after)?;
             let Some(last) = rows.last() else { break };
             after = Some(last.session);
-            let offline =
-                rows.iter().filter(|it| it.state.is_some() && !online.contains(&it.session));
+            let offline = rows.iter().filter(|it| !online.contains(&it.session));
             let read = |it: &Row| (it.session, it.game_version, SavedPlayer::from_row(it, patched));
             findings.try_all(&mut tester, offline.map(read))?;
         }
@@ -170,6 +182,9 @@ impl Findings {
     ) -> Result<()> {
         let mut players = Vec::new();
         for (session, version, player) in found {
+            if player.as_ref().is_some_and(SavedPlayer::has_nothing_to_try) {
+                continue;
+            }
             *self.by_version.entry(version).or_default() += 1;
             if player.is_none() {
                 let incident = Incident::refusal(session, "its saved bytes cannot be read");
