@@ -1,6 +1,6 @@
 # `client-outlives-view-servers`
 
-Partly mended. In a native game that ignores `needs_views`, a player may see nobody once all the view servers in its ticket are replaced.
+Mended. A player could see nobody once all the view servers in its ticket were replaced.
 
 A tester, a model, found it with real processes. It takes an operator's act, with no fault.
 
@@ -20,12 +20,12 @@ A watcher learns of a view server only when its own tile moves there, and never 
 
 ## Fix
 
-A client that has long had no view [asks for a fresh ticket](ticket-without-views.md). Outside a browser, the game must check `needs_views` for that.
+The player's leader [names a view server that runs](ticket-without-views.md).
 
 ## Tests
 
-`a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another`, in `testing/end-to-end/server/views.rs`.
+`a_player_whose_ticket_names_no_view_server_that_runs_is_told_of_one`, in `testing/end-to-end/server/views.rs`.
 
 ## Cost
 
-Such a player sees nobody for 5 to 10 s.
+Such a player sees nobody for up to 4 s, and as long again for each directory that is lost.

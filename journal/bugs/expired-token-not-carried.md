@@ -1,31 +1,28 @@
 # `expired-token-not-carried`
 
-Open. A player with an expired token who is cut off from its replicas pauses for about 2.5 s.
+Mended. A player with an expired token who was cut off from its replicas paused for about 2.5 s, or for the whole cut if its game could get no token.
 
-A tester, a model, found it with real processes. It takes one ordinary fault, a cut between a player and its shard's replicas.
+## How it showed
 
-## How it shows
-
-Players at a round trip of 100 ms lose their three replicas, and still reach a fourth server that their tokens name. With tokens that are still valid they pause for 1.1 to 1.2 s. With expired ones, which is every player after five minutes, all pause for 2.3 to 2.7 s, although the game fetches a token within 300 ms. At a round trip of 20 ms, and a backend that answers at once, it is 1.7 s against 0.8 s. By reading, a game that cannot get a token waits for the whole cut.
-
-Runs that showed it: 3 of 3, and 0 of 3 with valid tokens.
-
-## The promise
-
-T3 allows 2 s. "A player who reaches no replica" pauses for "under 1 s" (`docs/carrying.md`). A token "is needed only to log in, so play goes on after it expires" (`docs/api.md`).
+A tester, a model, found it with real processes, in 3 runs of 3. Players at a round trip of 100 ms lost their three replicas, and still reached a fourth server. With valid tokens they paused for 1.1 to 1.2 s, and with expired ones for 2.3 to 2.7 s, against T3.
 
 ## Cause
 
-`Rejoin` in `crates/client/src/rejoin.rs` finds a carrier by repeating the connection's own Join. `handle_login` in `crates/node/src/serve/handshake.rs` refuses that for its token's date, though it would replace nothing. `Rejoin::handle` ignores the refusal, so the game hears of it only after a whole new login has been refused too.
+A client finds a carrier by repeating its connection's own Join. The leader refused that for its token's date, though it would replace nothing.
+
+## Fix
+
+The leader lets an expired token on if the Join has the live connection's attempt, and names its Welcome, whose stamp is secret. Such a Join can only be welcomed again: if the connection has ended meanwhile, it is refused.
+A client also goes on with that search while a new login waits for a token, until the connection is reset or has timed out.
 
 ## Elsewhere
 
-A token whose secret has been retired fails in the same way.
+A token whose secret has been retired cannot be opened, so its player needs a new one, as before. Expired tokens still have a rate limit of their own, since only the leader can tell such a Join from any other.
 
-## Proposed cure
+## Tests
 
-Do not judge the date of a Join whose attempt is that of the live connection, or ask for a carrier under the connection's key.
+`a_player_whose_token_has_expired_is_carried_by_a_server_without_its_shard`, in the node's `other_ways`. `an_expired_token_brings_no_connection_back_once_that_has_closed` guards the fix.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/expired-token-not-carried.py) is expected to fail. It shows only in some runs.
+None.

@@ -1,27 +1,39 @@
 # `far-link-drops-inputs`
 
-Open. At a round trip of 500 ms or more, inputs are dropped after a login. At 2 s, that goes on.
+Mended. At a round trip of 500 ms or more, inputs were dropped after a login. At 2 s, that went on.
 
-A tester, a model, found it with real processes. It takes plain use on a long link.
+## How it showed
 
-## How it shows
-
-At a round trip of 600 ms, as by satellite, 10 to 16 inputs are dropped just after the login, and the player is corrected. That begins at about 500 ms. At 1.5 s, 700 to 900 are dropped, in about the first 15 s, with hundreds of corrections. At 2 s the drops went on for a whole run of 60 s. At 600 ms, a hitch of 1 s also cost about 220 ticks and over 100 corrections, where 500 ms cost 105 ticks and one or two.
-
-Runs that showed it: 3 of 3, and 0 of 3 at 200 and 400 ms.
-
-## The promise
-
-T2: "On a clean link ... none is dropped" (`docs/promises.md`). No page limits the round trip.
+A tester, a model, found it with real processes, in 3 runs of 3, against T2. At 600 ms, 10 to 16 inputs were dropped just after the login. At 1.5 s it was 700 to 900, with hundreds of corrections.
 
 ## Cause
 
-There seem to be two, both by reading. `Pace::restart` in `crates/client/src/pace.rs` leaves ticks unplayed only if the credit alone is over 22. At a prompt login it is 15, so the client makes inputs for ticks that fillers will have taken before they arrive. And a short Input has only 8 bits of the confirmed tick, which `Header::expand` in `crates/wire/src/input.rs` gets wrong beyond 128 ticks. `Connection::poll_transmit` sends short headers all the same, and the servers count them as `out_of_context`.
+There were three.
 
-## Proposed cure
+- `Pace::restart` left ticks unplayed only if the credit alone was over 22. At a prompt login it is 15, so the client made inputs for ticks that fillers would take before they arrived.
+- It also counted at most 1 s of the round trip.
+- A short Input has only 8 bits of the confirmed tick, which the owner expands wrongly beyond 128 ticks.
 
-Decide what is unplayed by the credit and the round trip together. Send a long header while more than about 100 inputs are unconfirmed.
+## Fix
 
-## Test
+Ticks are left unplayed if the credit and the round trip together are over 62, and the whole round trip counts. A client sends long headers while over 100 inputs are unconfirmed.
 
-[Its script](../../testing/reproductions/clients/far-link-drops-inputs.py) is expected to fail.
+| Corrections in 22 s, in the node's test cluster | 500 ms | 1 s | 1.5 s | 2 s |
+| --- | --- | --- | --- | --- |
+| Before | 4 | 14 | 910 | 1,233 |
+| With the pace mended | 0 | 0 | 0 | 121 |
+| And the headers | 0 | 0 | 0 | 0 |
+
+A limit of 55 left ticks unplayed at 450 ms, where every input still arrives in time.
+
+## Elsewhere
+
+A client holds at most 235 unconfirmed inputs, so no round trip of over 2.3 s can be played in full.
+
+## Tests
+
+`no_input_is_dropped_on_a_clean_link_with_a_round_trip_of_up_to_two_seconds`, in the node's `long_links`.
+
+## Cost
+
+A login on such a link begins with a round trip of fillers, which the client predicts. Beyond 1 s, each Input has about 12 bytes more.

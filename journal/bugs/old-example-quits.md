@@ -20,16 +20,16 @@ Since `100e6adb`, `Player::needs_token` (sdk/player/src/player.rs) also means th
 
 ## Fix
 
-`needs_token` means what it did, and `needs_views` tells of missing views.
+`needs_token` means what it did. A new call told of missing views, until [the cluster could name a view server](ticket-without-views.md).
 
 ## Elsewhere
 
-A page's `needs_ticket` covers both. It could always be set during play, for a missing URL.
+A page's `needs_ticket` could always be set during play, for a missing URL.
 
 ## Tests
 
-`a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another`, in `testing/end-to-end/server/views.rs`.
+`a_player_whose_ticket_names_no_view_server_that_runs_is_told_of_one`, in `testing/end-to-end/server/views.rs`.
 
 ## Cost
 
-Outside a browser, a game must make the new call to [get its views back](ticket-without-views.md).
+None.

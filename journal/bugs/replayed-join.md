@@ -25,7 +25,7 @@ The node's `old_answers::replays_of_its_first_join_keep_no_login_out` and `repla
 
 ## Cost
 
-256 KB for each worker that has logins. While all its rate limits are used up, up to a tenth of new requests pass for repeats, and may wait for the client's next try.
+512 KB for each worker that has logins. While all its rate limits are used up, up to a tenth of new requests pass for repeats, and may wait for the client's next try.
 
 ## The attack
 

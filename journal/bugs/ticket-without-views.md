@@ -1,6 +1,6 @@
 # `ticket-without-views`
 
-Partly mended. In a native game that ignores `needs_views`, a player whose token was issued while no view server was heard sees nobody for its whole session.
+Mended. A player whose token was issued while no view server was heard saw nobody for its whole session.
 
 A tester, a model, found it with real processes. It takes a login while the server that issues the token has heard no view server for 600 ms.
 
@@ -21,19 +21,22 @@ V4: "Each client gets its nearest 32 ten times a second". F4: clients get figure
 
 ## Fix
 
-`Player::needs_views` is set once a playing client has had no view for 5 to 10 s, by its ID. Each ticket that brings no view doubles that wait, up to 128 times.
-A page then renews its ticket by itself. A game in Rust, C or C# must ask, and one that does not stays blind, as before.
+Every 4 s, a leader names one view server that is being fed, in [a directory](../decisions/directory.md). The client hands it to its watcher in the `ViewPass`, so a game calls nothing new, even if it uses `Client` and `Watcher` alone.
+`Player` takes it up only once the game has set view servers, or read neighbours or figures, so that one which draws nobody pays for no views. A page that lacks that server's URL fetches a ticket.
 
-The first mend set `needs_token`, which needed no change in a game. But [the earlier example took that for the end](old-example-quits.md).
+| Earlier mend | Why it went |
+| --- | --- |
+| Set `needs_token` | [The earlier example took that for the end](old-example-quits.md) |
+| A new call, `needs_views` | A game that did not make it stayed blind. A page of a game with no view servers fetched nine more tickets in its first hour |
 
 ## Elsewhere
 
-Every binding is built on `Player`, and it does not matter why the ticket lacked them.
+It does not matter why the ticket lacked them. A game that is not rebuilt, or relinked, stays as it was.
 
 ## Tests
 
-`a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another`, in `testing/end-to-end/server/views.rs`.
+`a_player_whose_ticket_names_no_view_server_that_runs_is_told_of_one`, in `testing/end-to-end/server/views.rs`.
 
 ## Cost
 
-A client cannot tell a game without view servers from one whose view servers are away. So a page fetches about nine more tickets in its first hour.
+One packet of under 50 bytes for each player in 4 s, while a view server runs. A backend can no longer keep a player from views by giving it none; `may_see` does that.

@@ -10,10 +10,11 @@ import { Module } from '../../sdk/js/src/module.js';
 let now = 0;
 const sockets = [];
 const timers = new Set();
+const absent = new Set();
 
 /** A network that drops UDP, where WebTransport hangs until it is closed. */
 Object.assign(globalThis, {
-  fetch: async (url) => ({ json: async () => ({ full: url?.host === 'full' }) }),
+  fetch: async (url) => (absent.has(url?.host) ? Promise.reject() : { json: async () => ({ full: url?.host === 'full' }) }),
   WebTransport: class {
     closed = new Promise(() => {});
     ready = new Promise((_, reject) => (this.close = reject));
@@ -23,7 +24,7 @@ Object.assign(globalThis, {
     constructor(url) {
       this.url = url;
       sockets.push(this);
-      if (url.includes('full')) queueMicrotask(() => this.close());
+      if (url.includes('full') || absent.has(new URL(url).host)) queueMicrotask(() => this.close());
       else if (!url.includes('hangs')) queueMicrotask(() => this.onopen());
     }
     send() {
@@ -100,6 +101,15 @@ test('a page that is sent to a view server which it has no URL for asks for a ti
     assert.ok(!snapshot.needs_ticket);
     assert.ok(sockets.some(({ url, isUsed }) => url === 'ws://new/' && isUsed));
 
+    // The backend holds a URL back, and is asked ever less often.
+    destination = 'withheld:1';
+    let asked = 0;
+    for (let second = 0; second < 60; second++, await wait(1000)) {
+      if (snapshot.needs_ticket && ++asked) await onmessage({ data: ['renew', { ...ticket, views: { 'new:1': 'http://new/' } }] });
+    }
+    assert.equal(asked, 3);
+    destination = 'new:1';
+
     // The same endpoint gets another URL.
     await onmessage({ data: ['renew', { ...ticket, views: { 'new:1': 'http://moved/' } }] });
     await wait(100);
@@ -128,7 +138,7 @@ test('a login at a full gateway is refused', () =>
     };
     mock.method(Module, 'from', async () => ({ call }));
     await onmessage({ data: ['join', { ticket: { relays: { 'relay:1': 'http://full/' } }, transport: 'websocket' }] });
-    await wait(100);
+    await wait(700);
     assert.deepEqual(heard[0], [5, 11, 12, 13, 14, 15, 16, 17, 18, 1]);
   }));
 
@@ -163,6 +173,18 @@ test('an idle link always has a connection that its gateway has not yet ended', 
     await wait(9500);
     assert.deepEqual(openTo('idle'), madeTo('idle').slice(1));
     assert.equal(openTo('idle').length, 1);
+  }));
+
+// Chromium holds all of a page's new WebSockets back for seconds, once about 16 have failed.
+test('an absent gateway costs few WebSockets, and is found within a second of its return', () =>
+  withClock(async () => {
+    absent.add('rebooting');
+    const link = new Link('http://rebooting/', 'websocket', () => {});
+    await wait(70_000);
+    assert.equal(madeTo('rebooting').length, 3);
+    absent.clear();
+    await wait(600);
+    assert.equal(link.transport, 'WebSocket');
   }));
 
 test('a WebSocket that never opens is given up for another', () =>

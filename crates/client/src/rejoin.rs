@@ -17,6 +17,8 @@ use crate::login::{RETRY, SLOW_RETRY, clock_ms, jitter};
 
 /// Several endpoints share the time of one try, so that each has had two before a login begins.
 const SIDE_BY_SIDE: usize = 3;
+/// If no replica answers either, all endpoints share this time, however many they are.
+const LONGEST_LAP: Duration = Duration::from_millis(300);
 /// After this long the leader is more likely in trouble than out of reach, and haste would not help it.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A Redirect and a Challenge may each lead to one more request.
@@ -25,7 +27,7 @@ const FOLLOW_UPS: u8 = 2;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 pub(crate) struct Rejoin {
-    attempt: Attempt,
+    pub attempt: Attempt,
     stamp: Stamp,
     started: Time,
     /// The last endpoint that has reached the leader.
@@ -69,20 +71,25 @@ impl Rejoin {
         &mut self,
         now: Time,
         (game, token): (Identity, &Token),
-        connection: &Connection,
+        (endpoints, connection): (&[SocketAddr], &Connection),
         entropy: &mut Entropy,
         out: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
         // An answer never puts off the next turn: it may be to a stranger's copy.
         if self.turn_at <= now {
-            let mut others = token.endpoints.iter().filter(|it| !connection.is_replica(**it));
+            let mut others = endpoints.iter().filter(|it| !connection.is_replica(**it));
             let count = others.clone().count();
+            let is_lap = RETRY * count as u32 > LONGEST_LAP * SIDE_BY_SIDE as u32
+                && connection.hears_no_replica(now);
             let wait = match () {
                 _ if now - self.started >= PATIENCE => SLOW_RETRY,
                 _ if self.challenger.is_some() => RETRY,
+                _ if is_lap => LONGEST_LAP / count as u32,
                 _ => RETRY / count.clamp(1, SIDE_BY_SIDE) as u32,
             };
-            (self.turn, self.turn_at) = (self.turn + 1, now + wait + jitter(wait, entropy));
+            // Several turns of a lap may fall into one of the game's frames.
+            let began = if is_lap && now - self.turn_at < RETRY { self.turn_at } else { now };
+            (self.turn, self.turn_at) = (self.turn + 1, began + wait + jitter(wait, entropy));
             let endpoint = *others.nth(self.turn.checked_rem(count)?)?;
             // On a short path, the request that follows a Redirect comes too soon to be answered.
             let last = self.asked.iter().rfind(|(_, it)| it.endpoint == endpoint);
@@ -91,8 +98,11 @@ impl Rejoin {
         }
         let ask = self.due.pop_front()?;
         self.asked.retain(|(at, _)| now - *at < ANSWER_WITHIN);
-        self.asked.push_back((now, ask));
-        let echo = Echo { attempt: self.attempt, sent_ms: clock_ms(now) };
+        // Those that leave together need echoes of their own.
+        let at =
+            self.asked.back().map_or(now, |(last, _)| now.max(*last + Duration::from_millis(1)));
+        self.asked.push_back((at, ask));
+        let echo = Echo { attempt: self.attempt, sent_ms: clock_ms(at) };
         let (resumes, unanswered_route) = (Some(self.stamp), Some(ask.route));
         let body = Body { cookie: ask.cookie, resumes, unanswered_route };
         Request::new(echo, game, Some(connection.uplink.shard), token.encrypted)
@@ -103,7 +113,7 @@ impl Rejoin {
     /// Refusals and dismissals are left to the login that follows.
     pub fn handle(&mut self, now: Time, echo: Echo, answer: Answer, connection: &mut Connection) {
         let asked = self.asked.iter_mut().rev().find(|(at, _)| clock_ms(*at) == echo.sent_ms);
-        let Some((_, ask)) = asked.filter(|_| echo.attempt == self.attempt) else { return };
+        let Some((_, ask)) = asked else { return };
         let next = match answer {
             Answer::Redirect { route, .. } if route.version as u8 != ask.route => {
                 Ask { route: route.version as u8, ..*ask }
@@ -116,7 +126,7 @@ impl Rejoin {
                 if stamp == self.stamp && route.endpoints.contains(&ask.endpoint) =>
             {
                 connection.addresses.note_welcome(address);
-                return connection.add_carrier(now, ask.endpoint);
+                return connection.add_carrier(now, ask.endpoint, route);
             }
             _ => return,
         };

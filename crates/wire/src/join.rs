@@ -162,6 +162,8 @@ pub enum Answer {
     Refused { why: Refusal, retry_after: Duration },
     /// The login that the request resumes has been ended, and its notice was missed.
     Dismissed(Dismissal),
+    /// The leader has the request, and is waiting for room or for the store. Go on asking it.
+    Deferred { shard: ShardId },
 }
 
 /// A refusal from a server that could not open the token, and so cannot encrypt its answer.
@@ -378,6 +380,10 @@ impl Answer {
                     out.put_u32(retry_after.as_millis() as u32);
                 }
                 Answer::Dismissed(why) => out.put(&[5, *why as u8]),
+                Answer::Deferred { shard } => {
+                    out.put_u8(6);
+                    out.put_u16(shard.0);
+                }
             }
         });
     }
@@ -404,6 +410,7 @@ impl Answer {
                 retry_after: Duration::from_millis(body.u32()?.into()),
             },
             5 => Answer::Dismissed(Dismissal::read(body)?),
+            6 => Answer::Deferred { shard: ShardId(body.u16()?) },
             _ => return Err(Rejected::Malformed),
         };
         Ok((echo, answer))

@@ -9,7 +9,7 @@ use surefoot_client::Token;
 pub struct Ticket {
     /// It lets one player log in, and says where.
     pub token: Token,
-    /// A few view servers. With none, the player sees nobody.
+    /// A few view servers. With none that runs, the player sees nobody until the cluster names one.
     pub views: Vec<SocketAddr>,
 }
 

@@ -49,7 +49,7 @@ static class Play
                 Thread.Sleep(16);
             }
             // Each of these reads a struct's last fields, so it also checks the layout.
-            Expect(view.HasState && !view.NeedsToken && !client.NeedsViews && view.Reason == Reason.None, "it is playing");
+            Expect(view.HasState && !view.NeedsToken && view.Reason == Reason.None, "it is playing");
             Expect(client.Predicted.Value.Z == view.Position.Z && client.Confirmed.HasValue, "the state is where the view says");
             Expect(client.Neighbours.All(it => it.Tick > 0 && Math.Abs(it.Position.Z) <= 30000 && it.Appearance == 0), "neighbours are on the rink");
             Expect(client.Neighbours.Any(it => it.Position.X != 0 || it.Position.Z != 0), "neighbours have left the centre");

@@ -73,9 +73,6 @@ namespace Surefoot
             get { using (var pinned = new Pinned(state)) return Copied(pinned, Native.surefoot_client_confirmed(client, pinned.Address, stateSize)); }
         }
 
-        /// <summary>Whether it plays but has long had no view. Fetch a token then, and call <see cref="Renew"/>.</summary>
-        public bool NeedsViews => Native.Check(Native.surefoot_client_needs_views(client, Now));
-
         /// <summary>Gives it a fresh token for the same player, when <see cref="View.NeedsToken"/>.</summary>
         public void Renew(string token, IEnumerable<string> views)
         {

@@ -33,7 +33,6 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_leave(ClientHandle client);
         [DllImport(Library)] public static extern Result surefoot_client_receive(ClientHandle client, ulong now);
         [DllImport(Library)] public static extern Result surefoot_client_send(ClientHandle client, ulong now);
-        [DllImport(Library)] public static extern Result surefoot_client_needs_views(ClientHandle client, ulong now);
         [DllImport(Library)] public static extern Result surefoot_client_input_due(ClientHandle client, ulong now);
         [DllImport(Library)] public static extern Result surefoot_client_push_input(ClientHandle client, ulong now, IntPtr input, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_view(ClientHandle client, ulong now, out View view);

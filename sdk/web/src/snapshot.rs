@@ -19,7 +19,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
     };
     json!({
         "status": describe(client.status(now)),
-        "needs_ticket": player.needs_token(now) || player.needs_views(now),
+        "needs_ticket": player.needs_token(now),
         "needs_update": client.status(now).needs_update(),
         "round_trip_ms": client.round_trip().map(|it| it.as_secs_f64() * 1e3),
         "predicted": client.predicted().map(pose),

@@ -203,7 +203,7 @@ fn who_is_near_is_refused_while_shards_are_unknown_unless_a_part_is_asked_for() 
 }
 
 #[test]
-fn a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another() {
+fn a_player_whose_ticket_names_no_view_server_that_runs_is_told_of_one() {
     let rig = brittle(2);
     let admin = rig.admin(0);
     let mut crowd = Crowd::playing(&admin, 0..2);
@@ -211,15 +211,7 @@ fn a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another() {
         let sees = |crowd: &mut Crowd| {
             crowd.play(1, |_| {});
             let now = crowd.now();
-            for (member, id) in crowd.members.iter_mut().zip(0..) {
-                if member.player.needs_views(now) {
-                    assert!(!member.player.needs_token(now));
-                    let issued = admin.token(&TokenRequest::new(SessionId(id))).unwrap();
-                    member.player.set_token(now, issued.token.parse().unwrap()).unwrap();
-                    member.player.set_view_servers(issued.views);
-                    assert!(!member.player.needs_views(now));
-                }
-            }
+            assert!(crowd.members.iter().all(|it| !it.player.needs_token(now)));
             crowd.members.iter_mut().all(|it| it.player.neighbours(now).count() == count)
         };
         assert!((0..40).any(|_| sees(&mut crowd)), "they never see {count}");

@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Game, Time};
-use surefoot_wire::Rejected;
 use surefoot_wire::input::Uplink;
 use surefoot_wire::join::{Answer, Dismissal, Refusal, StatelessReject};
 use surefoot_wire::notice::Reset;
+use surefoot_wire::{Rejected, Token};
 
 use crate::connection::Connection;
 use crate::login::{Login, Outcome};
@@ -19,8 +19,8 @@ use super::Client;
 impl<G: Game> Client<G> {
     pub(super) fn start_login(&mut self, now: Time) {
         let known = self.connection.as_ref().map_or(&[][..], Connection::endpoints);
-        let others = self.token.endpoints.iter().filter(|endpoint| !known.contains(endpoint));
-        let mut endpoints = Vec::from_iter(known.iter().chain(others).copied());
+        let others = self.all_endpoints().into_iter().filter(|endpoint| !known.contains(endpoint));
+        let mut endpoints = Vec::from_iter(known.iter().copied().chain(others));
         // It may be the only one within reach, and there is no time to find it a second time.
         let challenger = self.rejoin.as_ref().and_then(|it| it.challenger);
         endpoints.sort_by_key(|it| Some(*it) != challenger);
@@ -33,12 +33,30 @@ impl<G: Game> Client<G> {
         (self.login, self.rejoin) = (Some(Box::new(login)), None);
     }
 
+    /// The token's, and then the directory's.
+    fn all_endpoints(&self) -> Vec<SocketAddr> {
+        let Token { endpoints, relayed, .. } = &*self.token;
+        let others =
+            self.directory.1.servers.iter().filter(|it| !relayed && !endpoints.contains(it));
+        endpoints.iter().chain(others).copied().collect()
+    }
+
     #[cold]
     pub(super) fn poll_rejoin(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        if self.rejoin.as_ref().is_some_and(|it| it.send_at() > now) {
+            return None;
+        }
+        let endpoints = self.all_endpoints();
         let (login, entropy) = (*self.last_login.as_deref()?, &mut *self.entropy);
         let rejoin = self.rejoin.get_or_insert_with(|| Box::new(Rejoin::new(now, login, entropy)));
         let connection = self.connection.as_ref()?;
-        rejoin.poll_transmit(now, (*self.identity, &self.token), connection, entropy, out)
+        rejoin.poll_transmit(
+            now,
+            (*self.identity, &self.token),
+            (&endpoints, connection),
+            entropy,
+            out,
+        )
     }
 
     pub(super) fn handle_join_answer(
@@ -49,7 +67,9 @@ impl<G: Game> Client<G> {
         on_event: &mut impl FnMut(Event),
     ) -> Result<(), Rejected> {
         let (echo, answer) = Answer::open(packet, &self.token.key)?;
-        if let (Some(rejoin), Some(connection)) = (&mut self.rejoin, &mut self.connection) {
+        if let (Some(rejoin), Some(connection)) = (&mut self.rejoin, &mut self.connection)
+            && rejoin.attempt == echo.attempt
+        {
             rejoin.handle(now, echo, answer, connection);
             return Ok(());
         }
@@ -121,7 +141,7 @@ impl<G: Game> Client<G> {
             ) => {
                 self.last_login = Some(Box::new((login.attempt, stamp)));
                 (self.follows_loss, self.continues_from) = (follows_loss, continues_from);
-                self.last_loss = last_loss;
+                (self.last_loss, self.directory.0) = (last_loss, Default::default());
                 self.round_trip.of_handshake = login.round_trip;
                 let relays = self.token.relayed.then(|| self.token.endpoints.clone());
                 let uplink = Uplink { extrapolation: self.extrapolation, ..uplink };

@@ -9,7 +9,7 @@ use crate::interval::Interval;
 /// A request is remembered for this long at least, and twice as long at most.
 const GENERATION: Duration = Duration::from_secs(4);
 /// With all the requests that the rate limits allow, under a tenth of new ones then pass for old.
-const INDEX_BITS: u32 = 20;
+const INDEX_BITS: u32 = 21;
 
 /// Two generations of a Bloom filter. No request displaces another, so no flood makes it forget.
 #[derive(Default)]

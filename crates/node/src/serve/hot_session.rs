@@ -92,6 +92,11 @@ impl HotSession {
         self.route
     }
 
+    /// Whether its client last said that it holds a state which this session can have had.
+    pub fn has_state(&self) -> bool {
+        self.confirmed.is_some()
+    }
+
     pub fn knows_leader(&self) -> bool {
         self.knows_leader
     }

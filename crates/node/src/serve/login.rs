@@ -26,6 +26,8 @@ pub(crate) struct Login {
     pub resumes: Option<Stamp>,
     /// See [`surefoot_wire::join::Body::unanswered_route`].
     pub unanswered_route: Option<u8>,
+    /// Whether the leader has found its token expired, and let it on only to be welcomed again.
+    pub is_expired: bool,
 }
 
 impl Login {
@@ -39,6 +41,12 @@ impl Login {
         cx.io.count(Count::LoginsRefused);
         let retry_after = if why == Refusal::Full { RETRY_WHEN_FULL } else { Duration::ZERO };
         self.answer(cx, &Answer::Refused { why, retry_after }, out);
+    }
+
+    /// A client takes a leader that says nothing for one that it cannot reach, and asks to be carried.
+    pub fn defer<G: Game>(&self, cx: &mut Context<G>, out: &mut Outbox) {
+        let shard = cx.env.cluster.shard_of(self.claims.session);
+        self.answer(cx, &Answer::Deferred { shard }, out);
     }
 
     /// `cookie`, with the MAC that this worker gives it for this login.

@@ -33,6 +33,7 @@ pub(crate) struct Players {
     pub(super) reads_for_expired: surefoot_game::RateLimiter<4_000>,
     pub(super) store: StoreSync,
     pub(super) sweep: Sweep,
+    pub(super) directory_ticks: usize,
     /// Whether its last follower is about to stop, or has.
     pub is_deserted: bool,
     /// Whether it has logged every state since the world closed for a patch.
@@ -59,6 +60,7 @@ impl Players {
             reads_for_expired: Default::default(),
             store: StoreSync::new(now),
             sweep: Sweep::new(now),
+            directory_ticks: 0,
             is_deserted: false,
             has_shared_states: false,
             census: Census { playing, heard: playing, carried: 0, leaving: 0 },

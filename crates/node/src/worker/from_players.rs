@@ -1,5 +1,7 @@
 //! Where each packet from a player goes.
 
+use std::net::SocketAddr;
+
 use surefoot_game::{Game, Time};
 use surefoot_wire::input::Header;
 use surefoot_wire::lanes::{self, BATCH, Opener};
@@ -8,6 +10,7 @@ use surefoot_wire::{Kind, ShardId, Slot};
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
+use crate::serve::directory::ViewServers;
 use crate::serve::inputs;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
@@ -28,6 +31,12 @@ impl<G: Game> Worker<G> {
     /// step codes, and never calls [`Game::extrapolate`].
     pub fn set_extrapolation(&mut self, fingerprint: u32) {
         self.cx.env.extrapolation = fingerprint;
+    }
+
+    /// Gives it the view servers that are being fed, each by IPv4 and by IPv6. It names them to its
+    /// clients for a second.
+    pub fn set_view_servers(&mut self, now: Time, endpoints: Vec<[SocketAddr; 2]>) {
+        self.cx.env.view_servers = ViewServers { endpoints, fed_at: now };
     }
 
     /// Takes packets from the players' port. It may overwrite them.

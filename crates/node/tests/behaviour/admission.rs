@@ -80,11 +80,10 @@ fn a_player_who_was_refused_comes_back_by_no_detour() {
 }
 
 #[test]
-#[should_panic(expected = "needless-detour")]
 fn a_login_that_waits_for_room_takes_no_detour() {
     let mut cluster = Cluster::playing();
     join_while_limits_rise(&mut cluster, |_, _| {});
-    assert_eq!(cluster.count(Count::Carried), 0, "needless-detour");
+    assert_eq!(cluster.count(Count::Carried), 0);
 }
 
 /// The host takes a fifth of every core, in stops that come to pass for a queue.

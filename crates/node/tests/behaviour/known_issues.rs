@@ -3,11 +3,9 @@
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, ports};
-use crate::detours::servers;
-use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::lasting_faults::{SECOND, longest_pause};
 use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
-use crate::strangers::play;
 
 #[test]
 #[should_panic(expected = "outrun-behind-a-cut")]
@@ -16,20 +14,6 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-/// The API's tokens name four servers.
-#[test]
-#[should_panic(expected = "unnamed-server")]
-fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() {
-    let mut cluster = servers::<5>();
-    let within_reach = (0..5).find(|it| !members(&cluster).contains(it));
-    let cut = Vec::from_iter((0..5).filter(|it| Some(*it) != within_reach));
-    let player = &mut cluster.players[0];
-    player.token.endpoints = cut.iter().map(|it| ports(*it).players).collect();
-    player.client.set_token(cluster.now, player.token.clone());
-    let pause = play(&mut cluster, 4 * SECOND, (&cut, (true, true)), |_, _| {});
-    assert!(pause <= 2 * SECOND, "unnamed-server: a pause of {pause} passes");
 }
 
 fn short_of_cpu() -> Cluster {

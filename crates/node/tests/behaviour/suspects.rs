@@ -1,11 +1,12 @@
 //! Who is listed as a suspect, and what a client earns with packets that bring no step.
 
+use surefoot_game::TICK;
 use surefoot_node::counters::Count;
 use surefoot_wire::Kind;
 use surefoot_wire::input::{Report, SILENCE_PACKETS};
 
-use crate::cluster::Cluster;
 use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram};
 
 #[test]
 fn honest_players_get_no_strike_after_their_packets_were_lost() {
@@ -22,6 +23,29 @@ fn honest_players_get_no_strike_after_their_packets_were_lost() {
         }
         assert_eq!(cluster.count(Count::Strikes), 0, "after {seconds} s");
     }
+}
+
+#[test]
+fn a_player_whose_first_state_in_a_new_world_is_lost_gets_another_and_no_strike() {
+    let (mut old, mut new) = (Cluster::playing(), Cluster::playing());
+    old.players.push(Player::new(old.now, 2));
+    (0..5).for_each(|_| [&mut old, &mut new].into_iter().for_each(|it| it.run(100)));
+    let (mut player, mut lost_at) = (old.players.remove(2), None);
+    while player.losses == 0 {
+        new.run(1);
+        assert!(lost_at.is_none_or(|at| new.now - at < TICK * 15), "no other state came");
+        for it in new.to_strangers.drain(..) {
+            match Kind::of(&it.bytes) {
+                Ok(Kind::State) if lost_at.is_none() => lost_at = Some(new.now),
+                _ => player.hear(new.now, it.from, &it.bytes),
+            }
+        }
+        let from = player.address;
+        player.play(new.now, |to, bytes| new.from_players.push(Datagram { from, to, bytes }));
+        assert!(new.now - old.now < TICK * 500);
+    }
+    new.run(10);
+    assert_eq!(new.count(Count::Strikes), 0);
 }
 
 #[test]

@@ -76,7 +76,12 @@ impl Rig {
         let (me, key) = players[0];
         Rig {
             now: Time(0),
-            pass: ViewPass { session: me.session, key, tile: range().tile_of(me.position_mm) },
+            pass: ViewPass {
+                session: me.session,
+                key,
+                tile: range().tile_of(me.position_mm),
+                server: None,
+            },
             watcher: Watcher::new(vec![servers[0].name.players], [1; 32]).with_figures(),
             players,
             servers,

@@ -128,15 +128,6 @@ pub extern "C" fn surefoot_client_leave(client: Option<&mut SurefootClient>) -> 
     })
 }
 
-/// `OK` if it plays but has long had no view. Fetch a token then, and pass on both it and its `views`.
-#[unsafe(no_mangle)]
-pub extern "C" fn surefoot_client_needs_views(
-    client: Option<&mut SurefootClient>,
-    now_ns: u64,
-) -> SurefootResult {
-    with(client, |client| client.inner.needs_views(Time(now_ns)).then_some(()).ok_or(Nothing))
-}
-
 /// `OK` if the next input is due, and otherwise `NOTHING`. Several may be due in one frame.
 #[unsafe(no_mangle)]
 pub extern "C" fn surefoot_client_input_due(

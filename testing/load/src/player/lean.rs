@@ -120,7 +120,7 @@ impl<G: Playtest> Device<G> {
                 self.key().map(|key| Notice::open(&mut stage.packet, &key)),
                 Some(Ok(Notice::Route(_) | Notice::Burst | Notice::Moved(..)))
             ),
-            kind => kind == Ok(Kind::PathChallenge),
+            kind => matches!(kind, Ok(Kind::PathChallenge | Kind::Directory)),
         };
         if !needs_no_state {
             self.end_lean(session, stage);

@@ -224,8 +224,12 @@ impl Scene {
             }
         }
         for (nth, (watcher, (me, key))) in self.watchers.iter_mut().zip(&self.players).enumerate() {
-            let pass =
-                ViewPass { session: me.session, key: *key, tile: range().tile_of(me.position_mm) };
+            let pass = ViewPass {
+                session: me.session,
+                key: *key,
+                tile: range().tile_of(me.position_mm),
+                server: None,
+            };
             let mut packet = Vec::new();
             let to = watcher.poll_transmit(now, &pass, &mut packet);
             sent.extend(to.map(|to| Event::Up(index_of(to), nth, packet)));

@@ -1,0 +1,98 @@
+//! Players whose tokens, or whose routes, no longer name the way to their shard.
+
+use std::net::SocketAddr;
+
+use surefoot_client::{Refusal, Status};
+use surefoot_node::counters::Count;
+use surefoot_wire::{Claims, Entropy, Keyring};
+
+use crate::cluster::{Cluster, Datagram, SECRET, ports};
+use crate::detours::servers;
+use crate::lasting_faults::{SECOND, members};
+use crate::strangers::{NO_CUT, play};
+
+/// The API's tokens name four servers.
+fn reach_only_an_unnamed_server<const N: usize>(nth: usize) {
+    let mut cluster = servers::<N>();
+    let within_reach = (0..N).filter(|it| !members(&cluster).contains(it)).nth(nth);
+    let cut = Vec::from_iter((0..N).filter(|it| Some(*it) != within_reach));
+    let player = &mut cluster.players[0];
+    player.token.endpoints = cut.iter().take(4).map(|it| ports(*it).players).collect();
+    player.client.set_token(cluster.now, player.token.clone());
+    let pause = play(&mut cluster, 4 * SECOND, (&cut, (true, true)), |_, _| {});
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes, among {N} servers");
+}
+
+#[test]
+fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() {
+    reach_only_an_unnamed_server::<5>(0);
+    (0..37).step_by(9).for_each(reach_only_an_unnamed_server::<40>);
+}
+
+/// Four servers, and a first player whose token has expired since its login.
+fn playing_on_an_expired_token() -> Cluster<4> {
+    let mut cluster = servers::<4>();
+    let (issued_unix_ms, player) = (cluster.unix_ms(), &mut cluster.players[0]);
+    let (session, key, expires_unix_ms) =
+        (player.token.session, player.token.key, issued_unix_ms + 1_000);
+    let claims = Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: false };
+    let (keys, endpoints) =
+        (Keyring::for_tokens(&[SECRET]).unwrap(), player.token.endpoints.clone());
+    player.token = claims.issue(&keys, &mut Entropy::new([9; 32]), 0, endpoints, false);
+    player.log_in_again(cluster.now);
+    (0..2).for_each(|_| cluster.run(200));
+    cluster
+}
+
+#[test]
+fn a_player_whose_token_has_expired_is_carried_by_a_server_without_its_shard() {
+    // The way to that server opens at once, or only after the client has begun a new login.
+    for closed_for in [0, 120] {
+        let mut cluster = playing_on_an_expired_token();
+        let (cut, logins, mut pass) = (members(&cluster), cluster.count(Count::Logins), 0);
+        let pause = play(&mut cluster, 6 * SECOND, (&cut, (true, true)), |sent, _| {
+            pass += 1;
+            sent.retain(|_| pass > closed_for);
+        });
+        assert!(pause <= closed_for + SECOND, "a pause of {pause} passes");
+        assert_eq!(cluster.count(Count::Logins), logins);
+    }
+}
+
+#[test]
+fn an_expired_token_brings_no_connection_back_once_that_has_closed() {
+    let mut cluster = playing_on_an_expired_token();
+    let logins = cluster.count(Count::Logins);
+    play(&mut cluster, 7 * SECOND, (&[0, 1, 2, 3], (true, true)), |_, _| {});
+    play(&mut cluster, 3 * SECOND, NO_CUT, |_, _| {});
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Refused(Refusal::Expired));
+    assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+#[test]
+fn a_player_who_moves_to_a_network_with_only_ipv6_soon_goes_straight_to_its_leader() {
+    let both = [0, 1, 2, 3].map(ports).map(|it| (it.players, it.players_ipv6.unwrap()));
+    for first in 0..both.len() {
+        let mut cluster = servers::<4>();
+        let (leader, player) = (cluster.leader(), &mut cluster.players[0]);
+        player.token.endpoints = both.iter().flat_map(|it| [it.0, it.1]).collect();
+        player.token.endpoints.rotate_left(2 * first);
+        player.client.set_token(cluster.now, player.token.clone());
+        let (home, away) = (player.address, SocketAddr::from(([0xfd01, 0, 0, 0, 0, 0, 0, 1], 1)));
+        let translate = |sent: &mut Vec<Datagram>, arrived: &mut Vec<Datagram>| {
+            sent.retain(|it| it.to.is_ipv6());
+            for it in sent {
+                (it.from, it.to) = (away, both.iter().find(|at| at.1 == it.to).unwrap().0);
+            }
+            arrived.retain(|it| it.to == away);
+            for it in arrived {
+                (it.from, it.to) = (both.iter().find(|at| at.0 == it.from).unwrap().1, home);
+            }
+        };
+        assert!(play(&mut cluster, 3 * SECOND, NO_CUT, translate) <= SECOND);
+        let carried = cluster.count(Count::Carried);
+        assert!(play(&mut cluster, 2 * SECOND, NO_CUT, translate) <= 2);
+        assert_eq!(cluster.players[0].client.endpoint(), Some(both[leader].1));
+        assert_eq!(cluster.count(Count::Carried), carried);
+    }
+}

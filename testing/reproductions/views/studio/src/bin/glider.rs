@@ -1,6 +1,0 @@
-#[global_allocator]
-static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
-
-fn main() -> std::process::ExitCode {
-    surefoot::server::main::<glider::Glider>()
-}
