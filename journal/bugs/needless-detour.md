@@ -16,8 +16,8 @@ A carried player notices the crash of two servers, and the lab takes only its ca
 
 A refusal makes the client forget its route, and with that the silence. With that, [none of 12 direct runs](../../reports/admission.md) broke T2.
 
-A leader also said nothing while a login [waited for room](slow-joins.md), for up to 1.2 s. It now sends a new Answer, Deferred, after which the client keeps to that endpoint. Older clients ignore it.
-In the test, 2,847 packets had been carried. An answer for want of room alone left 170. So the leader also answers a login that has waited 100 ms for the store, and one that meets its limit of 8,000 a second.
+A leader also said nothing while a login [waited for room](slow-joins.md), for up to 1.2 s. Once a login has waited 100 ms, it now gets a new Answer, Deferred, after which the client keeps to that endpoint. Older clients ignore it.
+In the test, 2,847 packets had been carried. An answer for want of room alone left 170. So the leader also answers a login that waits for the store, and one that meets its limit of 8,000 a second.
 
 | Option | Why not |
 | --- | --- |

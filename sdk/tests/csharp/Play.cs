@@ -76,6 +76,16 @@ static class Play
                 }
                 Expect(client.Frame(input).Position.Z == client.Predicted.Value.Words[1], "a marshalled state is where the view says");
             }
+
+            // Its last push was backwards. A null array pushes nowhere, so it must stop.
+            while (!client.Frame(new InputOfArrays()).HasState || client.Predicted.Value.Words[2] != 0)
+            {
+                Expect(clock.ElapsedMilliseconds < 60000, "a null array is one of zeros");
+                Thread.Sleep(16);
+            }
+            try { client.Frame(new InputOfArrays { Bytes = new byte[7] }); }
+            catch (ArgumentException) { return; }
+            Expect(false, "an array of the wrong length is refused");
         }
     }
 

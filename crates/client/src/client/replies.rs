@@ -7,6 +7,7 @@ use surefoot_wire::parts::is_part;
 use surefoot_wire::state::{Form, Newest, Reply};
 
 use crate::connection::Connection;
+use crate::login::Login;
 use crate::prediction::Prediction;
 use crate::{AsPredicted, Event};
 
@@ -176,7 +177,9 @@ impl<G: Game> Client<G> {
     fn drop_needless_login(&mut self) {
         // If only the way up is cut, states tell of fillers, and a login may find a way round.
         let is_answered = self.connection.as_ref().is_none_or(Connection::is_answered);
-        if self.login.as_ref().is_some_and(|login| is_answered && !login.is_committed()) {
+        // One that has been refused for good will replace nothing, whatever it has sent.
+        let is_harmless = |login: &Login| !login.is_committed() || login.send_at.is_none();
+        if is_answered && self.login.as_deref().is_some_and(is_harmless) {
             self.drop_login();
         }
     }

@@ -13,6 +13,8 @@ use crate::interval::Interval;
 use crate::outbox::{Outbox, PlayerAddress};
 
 pub(super) const COOKIE_LIFE: Duration = Duration::from_secs(5);
+/// A client repeats its Join a little later than this.
+const DEFER_AFTER: Duration = Duration::from_millis(100);
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(2);
 
 /// A request from someone who holds a genuine token and its key.
@@ -44,9 +46,12 @@ impl Login {
     }
 
     /// A client takes a leader that says nothing for one that it cannot reach, and asks to be carried.
+    /// Most waits are over before it asks a second time, and need no word.
     pub fn defer<G: Game>(&self, cx: &mut Context<G>, out: &mut Outbox) {
-        let shard = cx.env.cluster.shard_of(self.claims.session);
-        self.answer(cx, &Answer::Deferred { shard }, out);
+        if self.cookie.is_some_and(|it| cx.env.now - Time(it.stamp.at_ns) >= DEFER_AFTER) {
+            let shard = cx.env.cluster.shard_of(self.claims.session);
+            self.answer(cx, &Answer::Deferred { shard }, out);
+        }
     }
 
     /// `cookie`, with the MAC that this worker gives it for this login.

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 
 use surefoot_client::{Refusal, Status};
 use surefoot_node::counters::Count;
-use surefoot_wire::{Claims, Entropy, Keyring};
+use surefoot_wire::{Claims, Entropy, Keyring, Kind};
 
 use crate::cluster::{Cluster, Datagram, SECRET, ports};
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, members};
-use crate::strangers::{NO_CUT, play};
+use crate::strangers::{NO_CUT, begins_login, play};
 
 /// The API's tokens name four servers.
 fn reach_only_an_unnamed_server<const N: usize>(nth: usize) {
@@ -29,12 +29,12 @@ fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() 
     (0..37).step_by(9).for_each(reach_only_an_unnamed_server::<40>);
 }
 
-/// Four servers, and a first player whose token has expired since its login.
-fn playing_on_an_expired_token() -> Cluster<4> {
+/// Four servers, and a first player who has played for 4 s on a token that lasts so long.
+fn playing_on_a_token_for(life_ms: u64) -> Cluster<4> {
     let mut cluster = servers::<4>();
     let (issued_unix_ms, player) = (cluster.unix_ms(), &mut cluster.players[0]);
     let (session, key, expires_unix_ms) =
-        (player.token.session, player.token.key, issued_unix_ms + 1_000);
+        (player.token.session, player.token.key, issued_unix_ms + life_ms);
     let claims = Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: false };
     let (keys, endpoints) =
         (Keyring::for_tokens(&[SECRET]).unwrap(), player.token.endpoints.clone());
@@ -48,7 +48,7 @@ fn playing_on_an_expired_token() -> Cluster<4> {
 fn a_player_whose_token_has_expired_is_carried_by_a_server_without_its_shard() {
     // The way to that server opens at once, or only after the client has begun a new login.
     for closed_for in [0, 120] {
-        let mut cluster = playing_on_an_expired_token();
+        let mut cluster = playing_on_a_token_for(1_000);
         let (cut, logins, mut pass) = (members(&cluster), cluster.count(Count::Logins), 0);
         let pause = play(&mut cluster, 6 * SECOND, (&cut, (true, true)), |sent, _| {
             pass += 1;
@@ -61,12 +61,26 @@ fn a_player_whose_token_has_expired_is_carried_by_a_server_without_its_shard() {
 
 #[test]
 fn an_expired_token_brings_no_connection_back_once_that_has_closed() {
-    let mut cluster = playing_on_an_expired_token();
+    let mut cluster = playing_on_a_token_for(1_000);
     let logins = cluster.count(Count::Logins);
     play(&mut cluster, 7 * SECOND, (&[0, 1, 2, 3], (true, true)), |_, _| {});
     play(&mut cluster, 3 * SECOND, NO_CUT, |_, _| {});
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Refused(Refusal::Expired));
     assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+#[test]
+fn a_login_whose_token_expires_after_its_challenge_leaves_no_refusal_on_a_client_that_plays() {
+    let (mut cluster, mut pass) = (playing_on_a_token_for(6_000), 0);
+    play(&mut cluster, 3 * SECOND, NO_CUT, |sent, _| {
+        pass += 1;
+        sent.retain(|it| {
+            if pass < 250 { begins_login(it) } else { Kind::of(&it.bytes) == Ok(Kind::Join) }
+        });
+    });
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Refused(Refusal::Expired));
+    play(&mut cluster, SECOND, NO_CUT, |_, _| {});
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
 }
 
 #[test]
