@@ -1,6 +1,8 @@
 using System;
 using System.Collections.Generic;
 using System.Diagnostics;
+using System.Linq;
+using System.Reflection;
 using System.Runtime.InteropServices;
 
 namespace Surefoot
@@ -10,9 +12,10 @@ namespace Surefoot
     /// No call blocks.
     /// </summary>
     /// <typeparam name="TState">The game's state, as a sequential struct of numbers and marshalled arrays of them.</typeparam>
-    /// <typeparam name="TInput">The game's input, likewise. A wrong size throws.</typeparam>
+    /// <typeparam name="TInput">The game's input, likewise. A wrong size throws, and a null array is one of zeros.</typeparam>
     public sealed class Client<TState, TInput> : IDisposable where TState : struct where TInput : struct
     {
+        static readonly Action<object> checkLengths = LengthCheck(typeof(TInput));
         readonly ClientHandle client;
         readonly Stopwatch clock = Stopwatch.StartNew();
         // Marshalled, since an array or a bool has other bytes in a managed struct. They can be pinned without unsafe code.
@@ -41,6 +44,9 @@ namespace Surefoot
         /// <summary>Takes in what has arrived, plays this input for each 10 ms tick that is due, and sends.</summary>
         public View Frame(TInput held)
         {
+            checkLengths?.Invoke(held);
+            // Mono leaves the bytes of a null array as they were.
+            Array.Clear(input, 0, input.Length);
             ulong now = Now;
             Native.Check(Native.surefoot_client_receive(client, now));
             using (var pinned = new Pinned(input))
@@ -105,6 +111,28 @@ namespace Surefoot
         {
             to.Clear();
             for (int i = 0; i < (int)count; i++) to.Add(seen[i]);
+        }
+
+        /// <summary>Mono reads past the end of an array that is too short. This is null for a type that has none.</summary>
+        static Action<object> LengthCheck(Type type)
+        {
+            if (type.IsPrimitive || type.IsEnum || !type.IsValueType) return null;
+            var fields = type.GetFields(BindingFlags.Instance | BindingFlags.Public | BindingFlags.NonPublic);
+            return (Action<object>)Delegate.Combine(fields.Select(LengthCheck).ToArray<Delegate>());
+        }
+
+        static Action<object> LengthCheck(FieldInfo field)
+        {
+            var inner = LengthCheck(field.FieldType.GetElementType() ?? field.FieldType);
+            if (!field.FieldType.IsArray) return inner == null ? inner : owner => inner(field.GetValue(owner));
+            int? length = field.GetCustomAttribute<MarshalAsAttribute>()?.SizeConst;
+            return owner =>
+            {
+                var array = (Array)field.GetValue(owner);
+                if (array == null) return;
+                if (length > 0 && array.Length != length) throw new ArgumentException($"{field.Name} has {array.Length} elements, and must have {length}");
+                if (inner != null) foreach (object element in array) inner(element);
+            };
         }
 
         TState? Copied(Pinned pinned, Result result) => Native.Check(result) ? Marshal.PtrToStructure<TState>(pinned.Address) : (TState?)null;
