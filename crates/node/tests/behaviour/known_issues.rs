@@ -1,8 +1,8 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
+use crate::cluster::Cluster;
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, ports};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
