@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::Game;
 use surefoot_wire::Slot;
 use surefoot_wire::directory::{Directory, MOST_SERVERS};
 use surefoot_wire::state::Downlink;
@@ -21,13 +21,6 @@ const ROUND_TICKS: usize = 400;
 const SERVERS_ONE_ROUND_IN: usize = 8;
 /// A view server asks for its feed many times within this.
 const VIEW_SERVERS_LIFE: Duration = Duration::from_secs(1);
-
-/// The view servers that were last fed, each by IPv4 and by IPv6, and when.
-#[derive(Default)]
-pub struct ViewServers {
-    pub endpoints: Vec<[SocketAddr; 2]>,
-    pub fed_at: Time,
-}
 
 /// Called about once a tick.
 pub fn advance<G: Game>(serving: &mut Serving<G>) {
@@ -50,7 +43,7 @@ fn tell<G: Game>(serving: &mut Serving<G>, slot: Slot, turn: usize) {
     let connection = serving.replica.sessions.get(slot).and_then(|it| it.connection);
     let Some(connection) = connection.filter(|_| !serving.is_stalled()) else { return };
     let (to, now) = (connection.address, serving.cx.env.now);
-    let ViewServers { endpoints, fed_at } = &serving.cx.env.view_servers;
+    let (fed_at, endpoints) = &serving.cx.env.view_servers;
     let nth = turn.checked_rem(endpoints.len()).filter(|_| now - *fed_at < VIEW_SERVERS_LIFE);
     let view_server = nth.map(|nth| endpoints[nth][usize::from(to.socket.is_ipv6())]);
     let mut directory = Directory { view_server, servers: Vec::new() };

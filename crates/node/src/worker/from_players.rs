@@ -10,7 +10,6 @@ use surefoot_wire::{Kind, ShardId, Slot};
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
-use crate::serve::directory::ViewServers;
 use crate::serve::inputs;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
@@ -36,7 +35,7 @@ impl<G: Game> Worker<G> {
     /// Gives it the view servers that are being fed, each by IPv4 and by IPv6. It names them to its
     /// clients for a second.
     pub fn set_view_servers(&mut self, now: Time, endpoints: Vec<[SocketAddr; 2]>) {
-        self.cx.env.view_servers = ViewServers { endpoints, fed_at: now };
+        self.cx.env.view_servers = (now, endpoints);
     }
 
     /// Takes packets from the players' port. It may overwrite them.
