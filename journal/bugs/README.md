@@ -206,8 +206,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`renewal-takes-minutes`](renewal-takes-minutes.md) | Open |
 | [`upgrade-without-store`](upgrade-without-store.md) | Mended |
 | [`deaf-zone-bars-facts`](deaf-zone-bars-facts.md) | Mended |
-| [`ticket-without-views`](ticket-without-views.md) | Open |
-| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Open |
+| [`ticket-without-views`](ticket-without-views.md) | Mended |
+| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Mended |
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 
 ### Broken promises of time
@@ -223,10 +223,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`long-probation`](long-probation.md) | Mended |
 | [`restarted-relay-stays-dead`](restarted-relay-stays-dead.md) | Mended |
 | [`cold-spare-relay`](cold-spare-relay.md) | Mended |
-| [`expired-token-not-carried`](expired-token-not-carried.md) | Open |
-| [`carried-after-family-change`](carried-after-family-change.md) | Open |
-| [`far-link-drops-inputs`](far-link-drops-inputs.md) | Open |
-| [`lag-jump-corrects`](lag-jump-corrects.md) | Open |
+| [`expired-token-not-carried`](expired-token-not-carried.md) | Mended |
+| [`carried-after-family-change`](carried-after-family-change.md) | Mended |
+| [`far-link-drops-inputs`](far-link-drops-inputs.md) | Mended |
+| [`lag-jump-corrects`](lag-jump-corrects.md) | Mended |
 | [`full-relay-says-nothing`](full-relay-says-nothing.md) | Mended |
 | [`far-follower-never-joins`](far-follower-never-joins.md) | Mended |
 | [`longer-path-is-overload`](longer-path-is-overload.md) | Mended |
@@ -326,6 +326,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`all-disks-full`](all-disks-full.md) | Mended |
 | [`spare-by-shards-alone`](spare-by-shards-alone.md) | Mended |
 | [`wide-servers`](wide-servers.md) | Mended |
+| [`new-world-makes-suspects`](new-world-makes-suspects.md) | Mended |
+| [`null-array-repeats-input`](null-array-repeats-input.md) | Mended |
+| [`refusal-outlives-cookie`](refusal-outlives-cookie.md) | Mended |
+| [`returned-relay-found-late`](returned-relay-found-late.md) | Mended |
 
 ## Found before `9f52cbd2`
 
@@ -502,7 +506,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`reused-address`](reused-address.md) | Mended |
 | [`adopt-cut-off`](adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](no-replica-in-reach.md) | Mended |
-| [`unnamed-server`](unnamed-server.md) | Open |
+| [`unnamed-server`](unnamed-server.md) | Mended |
 | [`late-gossip`](late-gossip.md) | Mended |
 | [`uncarried-minority`](uncarried-minority.md) | Mended |
 | [`older-client-waits`](older-client-waits.md) | Gone with the clients that had it |
@@ -534,7 +538,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`repair-hides-a-loss`](repair-hides-a-loss.md) | Mended |
 | [`last-change-comes-late`](last-change-comes-late.md) | Mended |
 | [`lossy-and-short`](lossy-and-short.md) | Open |
-| [`needless-detour`](needless-detour.md) | Open |
+| [`needless-detour`](needless-detour.md) | Mended |
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
