@@ -50,6 +50,9 @@ A search would stop only a stranger with few hosts. It would also have to let an
 
 What can tell the two apart is knowledge from before the attack. A client could repeat its Join by way of each follower while all is well, and keep the tags of those Welcomes. That has not been tried.
 It would triple the handshakes of every login, and would not help against a stranger who is there from the start, or after the followers or the NAT's choice have changed.
+It would not pass the open test either, whose NAT shows the followers its other host only from the first packet of the attack. Nobody can have learnt that address before.
+
+Sending the states to every address that delivers a packet is no cure, for the same reason. The stranger answers each of its own challenges by way of the client, and has more addresses than any limit allows.
 
 ## Cost
 
