@@ -23,6 +23,7 @@ impl<G: Game> SavedPlayer<G> {
     pub fn online(id: SessionId, version: u32, state: &[u8], patched: &Cluster) -> Option<Self> {
         let mut session = Session::tombstone(id);
         session.set_state_bytes((version < patched.game.version).then_some(version), state).ok()?;
+        session.is_deleted = state.is_empty();
         Some(SavedPlayer(session))
     }
 
@@ -32,7 +33,6 @@ impl<G: Game> SavedPlayer<G> {
             true => SavedPlayer(Session::tombstone(player.session)),
             false => SavedPlayer::online(player.session, version, &player.state, patched)?,
         };
-        saved.0.is_deleted = player.state.is_empty();
         if let Some(commands) = &player.commands {
             saved.0.change_commands(|log| log.pending.clone_from(&commands.pending));
         }

@@ -4,6 +4,7 @@ use surefoot_client::{Refusal, Status};
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Player, Request, Response};
 use surefoot_node::counters::Count;
+use surefoot_node::dry_run::SavedPlayer;
 use surefoot_node::incident::Call;
 use surefoot_wire::ShardId;
 
@@ -182,6 +183,14 @@ fn a_stop_before_the_world_has_opened_saves_everybody_and_quarantines_nobody() {
     cluster.run(100);
     let incidents = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });
     assert_eq!(incidents, Response::Incidents(Vec::new()));
+}
+
+#[test]
+fn a_dry_run_has_something_to_try_on_a_state_from_the_feed() {
+    let cluster = Cluster::playing();
+    let (state, record) = (last_confirmed(&cluster, 0), &cluster.record);
+    let player = SavedPlayer::<Toy>::online(SessionId(0), record.game.version, &state, record);
+    assert!(!player.unwrap().has_nothing_to_try());
 }
 
 #[test]

@@ -41,6 +41,18 @@ fn nor_has_one_that_was_cut_short_between_its_reports_and_its_opening() {
 }
 
 #[test]
+fn the_way_back_frees_nobody_who_was_held_already() {
+    let world = World::new();
+    let narrow = world.build(NARROW);
+    world.walk(FAR);
+    world.patch(&narrow, &["--quarantine"], 0);
+    wait_until("it is quarantined", || world.is_quarantined());
+    world.patch(&world.build("-DLEVEL=99"), &["--quarantine", "--keep-closed"], 0);
+    world.patch(&narrow, &[], 0);
+    assert!(world.is_quarantined());
+}
+
+#[test]
 fn the_dry_run_tries_the_commands_that_wait_for_a_deleted_player() {
     let world = World::new();
     let forgetful = world.build("-DVERSION=2 -DDROPS_COMMANDS");

@@ -227,7 +227,11 @@ impl Run<'_> {
     /// reports, but only as the world opens, since the patch may yet be taken back.
     fn plan_quarantine(&self, findings: Findings) -> Result<()> {
         let planned = findings.failures.into_iter().filter(|it| !it.is_left_to_leader);
-        let planned = Vec::from_iter(planned.map(|it| it.incident));
+        let mut planned = Vec::from_iter(planned.map(|it| it.incident));
+        // By this the way back tells them from those who were held already, for the same failure.
+        for it in &mut planned {
+            it.message = format!("at patch {}: {}", self.record.patches() + 1, it.message);
+        }
         ensure!(
             planned.len() <= MAX_REPORTS,
             "so many players can be quarantined only by a migration: raise the game's version"
