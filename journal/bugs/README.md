@@ -330,6 +330,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`null-array-repeats-input`](null-array-repeats-input.md) | Mended |
 | [`refusal-outlives-cookie`](refusal-outlives-cookie.md) | Mended |
 | [`returned-relay-found-late`](returned-relay-found-late.md) | Mended |
+| [`upgrade-tries-no-online`](upgrade-tries-no-online.md) | Mended |
+| [`way-back-frees-quarantined`](way-back-frees-quarantined.md) | Mended |
 
 ## Found before `9f52cbd2`
 
