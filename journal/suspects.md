@@ -55,7 +55,14 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 
 ## Not settled
 
-One trial of a zone's loss failed, and its output was not kept. Ten repeats lost nothing. The six that shared their cores all failed to spread the shards within 25 s, which is the likely cause. Two of those paused players for over 12 s, which is not traced.
+One trial of a zone's loss failed, and its output was not kept. Twelve repeats lost nothing. The eight that shared their cores all failed to spread the shards within 25 s, which is the likely cause.
+Balance moves nothing to a worker that is not calm, since T6 forbids moves while all are short. That would also explain a growth on full cores that never evened out. The uneven shards that were seen after a patch, and in a deaf zone, are not traced.
+
+The long pauses of such runs came from the load generator. With everything on four cores beside a sweep, players paused for up to 32 s, and for 6 s before any fault. The generator then checked 0.5 million states.
+With a core for the generator, and the rest on three, it checked 3.4 million, and the longest pause was 0.97 s. That is one run of each.
+
+The status takes IDs that differ by 64 for one another, since gossip has one bit for each remainder. By reading, that gives false alarms and hides no trouble.
+Naming up to four IDs exactly was built, and left out. It mends only a part, and with it 250 players at 88% loss paused for 3.3 s in one seed of their test. That was before the log had priority on a full link, and is not traced.
 
 ## Not reached
 
