@@ -28,6 +28,8 @@ The leader logs a hash of the player, the key and `expires` before it refuses fo
 
 The shard keeps 1,024 of them, apart from its kicks and releases. One date for each player was weighed instead: a single far date would then refuse all its shots until then.
 
+At first a restore made the shard forget them, with its kicks. Another tester showed that, and they now stay. A loss of the shard's replicas takes them along.
+
 It costs one entry of the log for each such refusal, and nothing for an input.
 
 ## Test

@@ -42,6 +42,10 @@ impl DoneActs {
         keys.push_back(key);
     }
 
+    pub fn forget_kicks_and_releases(&mut self) {
+        self.0[ActKey::of_kick_or_release(0).kind()].clear();
+    }
+
     pub fn contains(&self, key: ActKey) -> bool {
         self.0[key.kind()].contains(&key)
     }

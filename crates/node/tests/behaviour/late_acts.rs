@@ -126,6 +126,7 @@ fn a_command_that_was_refused_for_an_offline_player_is_not_taken_after_its_login
     };
     let refused = Response::Failed(Failure::UnknownKey);
     assert_eq!(answer(&mut cluster, command(1, soon)), refused);
+    crate::restores::enter_new_era(&mut cluster);
     cluster.stop(cluster.leader());
     cluster.run(250);
     cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
