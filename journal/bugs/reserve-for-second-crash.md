@@ -40,6 +40,8 @@ In `crates/node/tests/behaviour/reserve.rs`. Each failed before the fix:
 - `a_fleet_that_stays_smaller_keeps_room_for_a_crash_again_if_it_could_outlast_one`
 - `servers_that_cannot_claim_a_shard_are_not_counted_as_heirs`
 
+The tester's script was right in three runs of three. [The scenarios](../../reports/every-scenario.md#since-then) that showed it have not passed since.
+
 ## Cost
 
 Newcomers can now fill the survivors to 85%, as those who were already playing always could. A second crash before the first server is back is then a shortage of CPU.

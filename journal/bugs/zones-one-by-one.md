@@ -33,6 +33,8 @@ One misspelt zone beside two others makes three real zones, of which the lone on
 
 `a_cluster_that_is_given_zones_one_server_at_a_time_admits_no_fewer_than_it_will_with_them`, in `crates/node/tests/behaviour/reserve.rs`. Before the fix its limit went 321, 114, 171, 228.
 
+The tester's script was right in three runs of four. In the other, the host took 11% of the cores, and 27 logins were refused. Its load is close to what the finished zones would admit.
+
 ## Cost
 
 A cluster that leaves much its largest zone unnamed for good keeps no room for that zone's loss.

@@ -131,4 +131,8 @@ The limit of a half-busy worker while one server is down, in percent of what it 
 | 4 | 88 | about 125 |
 | 8 | 100 | about 114 |
 
+Newcomers may fill the survivors as far as a crash may, to 85% of their time. With three real servers and a crowd at the door, 100, 99.15 and 99.69% of inputs were on time after a kill, against 99.81, 99.74 and 99.54% before.
+That margin is thin, and in `store-kill` the survivors were often not calm. So we tried the 80% of [a zone's heirs](#a-zones-heirs-stay-full). The bug's script then had logins refused at 67 to 76% busy, in three runs beside a build.
+It was not kept, since no run on quiet cores had broken T1 without it, and none could be made with it.
+
 A process that starts meanwhile has never seen the whole fleet, and keeps more room than it needs.
