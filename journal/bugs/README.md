@@ -233,6 +233,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`page-drawn-late`](page-drawn-late.md) | Mended |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
 | [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Mended |
+| [`storm-lowers-limit`](storm-lowers-limit.md) | Open |
 
 ### The demo and the tutorial
 
