@@ -14,7 +14,7 @@ A request puts `x` and `y` by `if_revision`, reaches the store, and gets 503. Th
 
 ## Fix
 
-A gap is now marked **void** if its writer has heard so many servers, each running since before the store's restart, that any confirmed change has a witness among them. A mirror sets the records of a void gap aside, and its repair removes them and puts its own back. A mirror whose log ends in one reads the store anew, even if it was a witness.
+A gap is now marked **void** if its writer has heard so many servers, each [running since the log's end](void-gap-drops-confirmed.md), that any confirmed change has a witness among them. A mirror sets the records of a void gap aside, and its repair removes them and puts its own back. A mirror whose log ends in one reads the store anew, even if it was a witness.
 
 To drop the records of every gap was rejected. A writer may have heard no witness, or only old disks, and the later copy may then be the last with a confirmed change.
 

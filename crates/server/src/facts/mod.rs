@@ -91,8 +91,8 @@ pub struct Handle {
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
-    /// The first run in which this process was.
-    first_run: OnceLock<Run>,
+    /// The last runs in which this process was.
+    runs: Mutex<Vec<Run>>,
     /// It was informed in this run by servers among which any confirmed change has a witness that has run on.
     sure_in: Mutex<Option<Run>>,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
@@ -103,7 +103,7 @@ pub struct Handle {
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, position, saved, saver, witnessed, held) = Default::default();
-    let (informed_in, first_run, sure_in, trouble, borrowing) = Default::default();
+    let (informed_in, runs, sure_in, trouble, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -114,7 +114,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         vouched: AtomicU64::new(0),
         held,
         informed_in,
-        first_run,
+        runs,
         sure_in,
         trouble,
         borrowing,
@@ -237,9 +237,9 @@ impl Handle {
 
     fn seen(&self) -> seen::Seen {
         // The position is read last, so that it takes in all that the others say.
-        let (informed_in, first_run) = (*self.informed_in.lock(), self.first_run.get().copied());
+        let (informed_in, runs) = (*self.informed_in.lock(), self.runs.lock().clone());
         let held = *self.held.borrow();
-        seen::Seen { position: self.position.load(Relaxed), held, informed_in, first_run }
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in, runs }
     }
 
     fn has_published(&self) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
+use surefoot_node::store::Run;
 
 use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 use super::markers::{
@@ -127,6 +128,12 @@ impl Mirror {
         let is_first = self.markers(prefix.clone()).next().is_none();
         is_first
             .then(|| format!("{prefix}{}{}", if is_void { VOID } else { "" }, self.head.position))
+    }
+
+    /// The run in which the log's last change was made, if a marker says so.
+    pub fn run_of_last_change(&self) -> Option<Run> {
+        let (name, _) = self.markers(GAP.into()).max_by_key(|(_, revision)| *revision)?;
+        u64::from_str_radix(name.split(' ').next()?, 16).ok().map(Run)
     }
 
     /// Its server has been a witness up to `position`. Whoever marked a gap there had not heard that.

@@ -124,7 +124,9 @@ fn but_a_witness_does_put_back_what_may_have_been_confirmed() {
 fn gone_on_after_a_void_gap() -> Copy {
     let store = Copy::old();
     let marker = store.mirror.gap_marker(true).unwrap();
-    store.with(6, &[(&marker, None), ("gate", Some(3))])
+    let store = store.with(6, &[(&marker, None), ("gate", Some(3))]);
+    assert_eq!(store.mirror.run_of_last_change(), Some(store.mirror.head().run));
+    store
 }
 
 fn unconfirmed() -> Copy {
