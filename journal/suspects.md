@@ -9,7 +9,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | An operator's word takes a silent store for no objection | [`silent-store-vouches`](bugs/silent-store-vouches.md) |
 | A loan publishes half of a batch | [`facts-read-for-ever`](bugs/facts-read-for-ever.md), [`loan-undoes-half-a-loss`](bugs/loan-undoes-half-a-loss.md) |
 | A late copy of a forwarded request acts again | [`late-copies`](bugs/late-copies.md). A backend's own kick [needs a key](bugs/kick-held-in-transit.md) |
-| A change of facts lands after its refusal | [`refused-change-made-by-repeat`](bugs/refused-change-made-by-repeat.md). One that has only timed out may still land, unless it has `if_revision` |
+| A change of facts lands after its refusal | [`refused-change-made-by-repeat`](bugs/refused-change-made-by-repeat.md). One that got 503 on its way to the writer is [`late-put`](bugs/late-put.md). One that its backend gave up may still land, unless it has `if_revision` |
+| A later copy of the store brings part of an unconfirmed change | [`later-copy-makes-half-a-change`](bugs/later-copy-makes-half-a-change.md) |
 | A stop, a backup or an adoption gives up unread events in silence | [`events-left-in-silence`](bugs/events-left-in-silence.md). They are now reported, and still not carried over |
 | A late copy of a command that got 410 is applied | [`refused-command-lands-late`](bugs/refused-command-lands-late.md) |
 | The dry run leaves out the pending commands of online and deleted players | [`closed-patch-skips-online`](bugs/closed-patch-skips-online.md) |
@@ -25,7 +26,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 
 | Suspicion | State |
 | --- | --- |
-| A later copy of the store brings part of an unconfirmed change | [`later-copy-makes-half-a-change`](bugs/later-copy-makes-half-a-change.md) |
+| In a new world, a player past its old tick is adopted with no loss | [`wiped-world-adopted`](bugs/wiped-world-adopted.md) |
 | Outcomes after a list of 4,096 commands has overflowed | [`unknown-after-a-loss`](bugs/unknown-after-a-loss.md). Nobody has looked for false ones |
 | `protected` follows a fault by 1.5 s | `surefoot status` now looks for dead servers first. Plain `/v1/status`, and cuts, still lag |
 | Views lack neighbours in a partial partition | They still do. `/v1/near` and rewinds refuse there |
@@ -47,6 +48,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | --- | --- |
 | A whole change of facts comes back after its loss was accepted | In eight runs, it came back [only if nothing had been accepted](bugs/loan-undoes-half-a-loss.md#when-the-whole-change-comes-back) |
 | A rescue just after a patch gives another state than the last, in 3 of 32 runs of its test | The test read its leaver too early: at tick 21, and not at 137 to 141. It went by `ClusterStatus::sessions`, an estimate that rounds down while a shard moves. Now that it waits for `online` to be false, 80 runs of 80 passed on crowded cores, and four of those would have failed |
+| An event whose step has zeroed the surroundings gets the time 0 | No step may change them. `stage` refused such rules in the one run. Rules that do it too rarely for that check would give the time 0, by reading |
+| The simulator's `deposed-survivor` seed 124 gave a command a false tick | A cheat had two payloads at seven ticks, and the checker tried only six. With a wider search it replays the salvaged copy exactly |
 | One damaged record fails every read of facts | By reading it does, with an error, and no wrong fact is given |
 | A login does not check expiry again after a wait for the store | By reading: the token was good when its Join came |
 | A login's cookie of 48 bits can be guessed | By a second reading: a guess needs the token's key, at 500 a second |
@@ -75,5 +78,4 @@ Naming up to four IDs exactly was built, and left out. It mends only a part, and
 - A client that is told that it has replaced itself, or that sleeps through its quarantine and release.
 - A backup that is overwritten in place during its restore. A restored player's old inputs in the quarantine's list.
 - A row that gets ten minutes old across a failover in a backlog.
-- An event whose step has zeroed the surroundings, and which gets the time 0.
 - The liveness probe of Kubernetes during a slow patch.
