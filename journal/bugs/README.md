@@ -107,6 +107,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
 | [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
+| [`halt-makes-gap`](halt-makes-gap.md) | Open |
+| [`wiped-world-adopted`](wiped-world-adopted.md) | Open |
 
 ### Tools that mislead
 
@@ -167,6 +169,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Mended |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 | [`altered-event-overruns-table`](altered-event-overruns-table.md) | Mended |
+| [`spare-slot-ends-server`](spare-slot-ends-server.md) | Open |
 
 ### Hangs
 
@@ -333,6 +336,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`returned-relay-found-late`](returned-relay-found-late.md) | Mended |
 | [`upgrade-tries-no-online`](upgrade-tries-no-online.md) | Mended |
 | [`way-back-frees-quarantined`](way-back-frees-quarantined.md) | Mended |
+| [`void-gap-drops-confirmed`](void-gap-drops-confirmed.md) | Mended |
 
 ## Found before `9f52cbd2`
 
