@@ -11,7 +11,7 @@ use crate::lasting_faults::SECOND;
 use crate::strangers::{NO_CUT, play};
 
 /// The first player's link.
-struct Link {
+pub struct Link {
     /// What is on its way up and down, each with the pass in which it left.
     ways: [VecDeque<(u32, Datagram)>; 2],
     pass: u32,
@@ -19,11 +19,11 @@ struct Link {
 }
 
 impl Link {
-    fn new(seed: u64) -> Link {
+    pub fn new(seed: u64) -> Link {
         Link { ways: Default::default(), pass: 0, rng: Rng::new(seed) }
     }
 
-    fn play(&mut self, cluster: &mut Cluster, seconds: u32, lag_ms: u32, loses_half: bool) {
+    pub fn play(&mut self, cluster: &mut Cluster, seconds: u32, lag_ms: u32, loses_half: bool) {
         play(cluster, seconds * SECOND, NO_CUT, |sent, arrived| {
             self.pass += 1;
             for (way, datagrams) in self.ways.iter_mut().zip([sent, arrived]) {
