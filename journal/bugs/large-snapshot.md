@@ -28,7 +28,7 @@ Spreading the work over passes, as other checkpoints do, was weighed and not bui
 ## Tests
 
 In `crates/node/tests/behaviour/large_players.rs`. `a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late` finds a pass of 170 ms if no log is left out of a draft, and none of 3 ms now.
-It replaces a test that was expected to fail, and keeps its 20 ms. It takes each pass's least time in three runs, so that a stall of the machine cannot fail it, and leaves out the disk's thread. Two more tests check that copies, checkpoints and what is set aside are whole.
+It replaces a test that was expected to fail, and keeps its 20 ms for the passes of each tick. It takes each pass's least time in three runs, so that a stall of the machine cannot fail it, and leaves out the disk's thread. Two more tests check that copies, checkpoints and what is set aside are whole.
 
 With real servers, one shard had 290 such players, the store was frozen, and a follower was restarted with an empty disk. Each build ran three times, in turn, on four cores.
 

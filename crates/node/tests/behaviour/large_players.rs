@@ -79,9 +79,10 @@ fn passes_of_a_copy() -> Vec<Duration> {
 #[test]
 fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
     let runs = [(); 3].map(|()| passes_of_a_copy());
-    for pass in 0..runs[0].len() {
-        let took = runs.iter().map(|it| it[pass]).min().unwrap();
-        assert!(took <= Duration::from_millis(20), "pass {pass} took {took:?}");
+    let least = |pass: usize| runs.iter().map(|it| it[pass]).min().unwrap();
+    for (first, tick) in Vec::from_iter((0..runs[0].len()).map(least)).windows(4).enumerate() {
+        let took: Duration = tick.iter().sum();
+        assert!(took <= Duration::from_millis(20), "a tick from pass {first} took {took:?}");
     }
 }
 
