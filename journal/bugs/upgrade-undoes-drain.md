@@ -14,7 +14,7 @@ Only the old process could [pass a drain on](patch-undoes-drain.md), and one of 
 
 ## Fix
 
-Before it closes the world, `patch` notes in the coordinator which servers are draining and do not say `is_drained`. It drains them again before it opens the world, and ends once they are empty. A second `patch` finds the same list.
+Before it closes the world, `patch` notes in the coordinator which servers of `9f52cbd2` are draining. It drains them again before it opens the world, and ends once they are empty. A second `patch` finds the same list.
 
 To refuse such a patch was rejected, since the old guide allows it.
 
@@ -24,7 +24,7 @@ The new `drain` cannot hear an old server say that it is empty, so it fails rath
 
 ## Tests
 
-`a_patch_drains_a_server_again_that_has_not_passed_its_drain_on`, in `sdk/host/tests/tally/patches.rs`. The tester's script, which needs the old programs, passes.
+Only the tester's script shows it, and that needs the old programs, so CI has no test. A test with a stand-in went with [`patch-drains-restarted`](patch-drains-restarted.md), which it had asserted.
 
 ## Cost
 

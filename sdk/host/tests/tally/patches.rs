@@ -90,9 +90,9 @@ fn a_drain_outlasts_a_patch() {
     });
 }
 
-/// A drain that cannot finish looks like that of the previous release, and a restart forgets it as that did.
+/// A drain that cannot finish looks like that of a server which is stopping.
 #[test]
-fn a_patch_drains_a_server_again_that_has_not_passed_its_drain_on() {
+fn a_patch_does_not_drain_a_server_that_has_restarted_meanwhile() {
     let mut world = World::new();
     ["drain 3", "drain 2"].into_iter().for_each(|it| _ = world.cli(&world.first, it, 0));
     world.cli(&world.first, "drain 1", 1);
@@ -103,7 +103,7 @@ fn a_patch_drains_a_server_again_that_has_not_passed_its_drain_on() {
     wait_until("it is back", || restarted.status().is_ok());
     world.patch(&next, &[], 0);
     let status = restarted.status().unwrap();
-    assert_eq!(format!("{:?}", status.servers[1].loads[0].condition), "Draining");
+    assert_ne!(format!("{:?}", status.servers[1].loads[0].condition), "Draining");
 }
 
 #[test]

@@ -271,15 +271,19 @@ impl Run<'_> {
     }
 
     /// A server of the previous release of Surefoot does not pass its drain on to the next process.
-    /// Nor does it ever say `is_drained`.
     fn plan_drains(&self) -> Result<()> {
         if *self.record.stage() != Stage::Open {
             return Ok(());
         }
-        let status = self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.status()?))?;
-        let may_forget = |it: &Load| it.condition == Condition::Draining && !it.is_drained;
-        let servers = status.servers.iter().filter(|it| it.loads.iter().any(may_forget));
-        let servers = Vec::from_iter(servers.map(|it| it.member.id));
+        let old = self.fleet.members_in(&self.fleet.ask_all(), |it| !it.lists_residents);
+        let mut servers = Vec::from_iter(old.iter().map(|it| it.id));
+        if !servers.is_empty() {
+            let status =
+                self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.status()?))?;
+            let is_draining = |it: &Load| it.condition == Condition::Draining;
+            let draining = status.servers.iter().filter(|it| it.loads.iter().any(is_draining));
+            servers.retain(|server| draining.clone().any(|it| it.member.id == *server));
+        }
         self.fleet.coordinator.plan_drains(&self.ours.name(), &servers)
     }
 
