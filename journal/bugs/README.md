@@ -338,6 +338,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`upgrade-tries-no-online`](upgrade-tries-no-online.md) | Mended |
 | [`way-back-frees-quarantined`](way-back-frees-quarantined.md) | Mended |
 | [`void-gap-drops-confirmed`](void-gap-drops-confirmed.md) | Mended |
+| [`patch-drains-restarted`](patch-drains-restarted.md) | Mended |
 
 ## Found before `9f52cbd2`
 
