@@ -64,6 +64,8 @@ Balance moves nothing to a worker that is not calm, since T6 forbids moves while
 The long pauses of such runs came from the load generator. With everything on four cores beside a sweep, players paused for up to 32 s, and for 6 s before any fault. The generator then checked 0.5 million states.
 With a core for the generator, and the rest on three, it checked 3.4 million, and the longest pause was 0.97 s. That is one run of each.
 
+Two servers once exited with 4 when six were stopped while etcd was frozen. A repeat of that run, `stop-all` 31232, held every promise, and it is not traced.
+
 The status takes IDs that differ by 64 for one another, since gossip has one bit for each remainder. By reading, that gives false alarms and hides no trouble.
 Naming up to four IDs exactly was built, and left out. It mends only a part, and with it 250 players at 88% loss paused for 3.3 s in one seed of their test. That was before the log had priority on a full link, and is not traced.
 

@@ -11,6 +11,7 @@ use surefoot_node::status::Condition;
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, ports, record};
 use crate::lasting_faults::SECOND;
+use crate::lossy_links::lose;
 use crate::ranking::{delay_by, load};
 
 const SLOW: usize = 2;
@@ -133,4 +134,19 @@ fn a_link_that_repeats_old_datagrams_does_not_lag() {
     });
     let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
     assert!(workers.all(|it| it.counters().suspicions[Suspicion::Lagging] == 0));
+}
+
+#[test]
+#[should_panic(expected = "slow-lossy-leader-stays")]
+fn a_server_whose_link_is_just_too_quick_to_lag_and_loses_a_quarter_pauses_nobody_for_long() {
+    for seed in 0..24 {
+        let mut cluster = busy_cluster(2);
+        let line = growing_delay(&cluster, is_from_it, (55, 0));
+        let loss = lose(seed, 25, |from, _| from == SLOW);
+        let pause = worst_pause(&mut cluster, 15 * SECOND, |it| {
+            line(it);
+            loss(it);
+        });
+        assert!(pause <= 2 * SECOND, "slow-lossy-leader-stays: a pause of {pause} passes");
+    }
 }

@@ -1,0 +1,42 @@
+# `slow-lossy-leader-stays`
+
+Open. A server whose messages to the others take 550 ms, and of which a fifth is lost, is `ejected` but keeps its shards. Its players pause for 1 to 2.2 s, and for up to 4 s on cores that are shared.
+
+A tester, a model, found it with real processes. It takes one queue that fills and then drops. It is what the mend of `slow-leader-keeps-shards` left, and the build before it shows it too.
+
+## How it showed
+
+Four servers had 24 shards and 60 players. What one sent to its peers was delayed ever longer, up to 550 ms, and 20% was dropped. It was `ejected` within about 3 s, and gave up its last shard after 5 to over 19 s.
+
+| On three cores | Runs with a pause of over 2 s | The worst pause of each run, s |
+| --- | --- | --- |
+| One cluster, `821e7228` | 1 of 6 | 1.07 to 2.22 |
+| Three clusters at once, `821e7228` | 4 of 4 | 2.75 to 4.02 |
+| Three at once, the build before the mend | 1 of 1 | 3.2 |
+| Three at once, the loss alone (`--control`) | 0 of 1 | 0.17 |
+| Three at once, the delay alone | 0 of 1 | 0.21 |
+
+So the longer pauses also take competition for the cores.
+
+## The promise
+
+T3: "Across any single fault, the worst session pauses for 2 s at most" (docs/promises.md).
+
+## Cause
+
+By reading, and not traced. The round trip is under `LAGGING_ROUND_TRIP` and nothing is overtaken, so `PeerLink::lags` is false, and `Follower::leader_is_lost` (crates/node/src/replica/follower.rs) leaves the shard where it is.
+The offer must then cross the same link, and waits for a successor to catch up, while each lost datagram costs a round trip. With the delay, the server was mostly `ejected` and not `losing_packets`.
+
+## Elsewhere
+
+A zone of two servers behind 550 ms and 15% of loss stayed `fit` with all its shards, and its players paused for 1.66 s, in one run.
+
+## Proposed cure
+
+Let a link lag from a shorter round trip if it also loses datagrams. Or let calm followers with a prompt link take over from a leader that has been `ejected` for a second, and whose link to them is not prompt.
+
+Neither is built. Both would also move shards off a server behind a full queue, so they need the simulator's shortages.
+
+## Test
+
+`a_server_whose_link_is_just_too_quick_to_lag_and_loses_a_quarter_pauses_nobody_for_long` is expected to fail. On its simulated clock, a loss of 20% paused players for up to 1.9 s in four seeds, and 25% for over 2 s in five seeds of twelve.
