@@ -238,6 +238,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Mended |
 | [`storm-lowers-limit`](storm-lowers-limit.md) | Open |
 | [`longer-path-drops-inputs`](longer-path-drops-inputs.md) | Open |
+| [`slow-lossy-leader-stays`](slow-lossy-leader-stays.md) | Open |
 
 ### The demo and the tutorial
 
