@@ -25,7 +25,7 @@ A gap that is not void is still taken name by name, since it cannot be known whe
 
 ## Tests
 
-`a_later_copy_that_comes_back_brings_no_part_of_a_change_in_a_void_gap` and the two after it, in `crates/store/tests/stores/facts_given_up.rs`.
+`a_later_copy_that_comes_back_brings_no_part_of_a_change_in_a_void_gap` and the two after it, in `crates/store/tests/stores/facts_given_up.rs`. [The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) shows that servers do mark such a gap.
 
 ## Cost
 

@@ -22,7 +22,7 @@ By reading, the count goes by today's members. So a gap can still be void wrongl
 
 ## Tests
 
-`a_server_that_began_after_the_log_ended_rules_out_nothing_however_often_the_store_restarts`, in that file.
+`a_server_that_began_after_the_log_ended_rules_out_nothing_however_often_the_store_restarts`, in that file, and [the tester's script](../../testing/reproductions/record/void-gap-drops-confirmed.py).
 
 ## Cost
 

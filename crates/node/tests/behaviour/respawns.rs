@@ -11,7 +11,7 @@ use surefoot_node::events::EventPage;
 use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::{ANNOUNCES, EMITS_BY, TOY};
+use crate::cluster::toy::{ANNOUNCES, EMITS_BY, IS_IN_C, TOY};
 use crate::damage::answer;
 
 // An input or a command is any of these together. They are done in this order.
@@ -165,6 +165,16 @@ fn an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap() {
         SAVE,
         EMIT_FIRST | GO_BACK | 2,
     ]]);
+}
+
+#[test]
+fn rules_in_c_that_announce_their_events_get_the_same() {
+    IS_IN_C.set(true);
+    rules_that_reset_both_to_zeros_and_to_a_checkpoint_give_just_their_events();
+    an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap();
+    each_step_that_resets_its_player_gives_just_the_events_that_it_then_emits();
+    rules_that_go_by_the_count_of_events_have_none_invented();
+    a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step();
 }
 
 #[test]
