@@ -1,10 +1,10 @@
 # `collapse-outlives-cause`
 
-Open. After 6 s of a severe shortage of network, on links with little to spare, only 1 to 15% of inputs are applied, even once the links suffice.
+Partly mended. After a severe shortage of network, on links with little to spare, a game with large inputs may need over 5 s to be protected again, or to have all of its inputs applied. With clients of `9f52cbd2`, play may still not recover.
 
 A tester, a model, found it with real processes. It takes one short shortage of network, on links with little to spare.
 
-## How it shows
+## How it showed
 
 Three servers with 3,000 players could each receive 80% of their usual bytes. That fell to 25% for 6 s, and went back to 80%. From 8 to 19 s later, 1% of inputs were applied, and in one run 93 of 96 shards were unserved. Play came back only when the limit was lifted. That was 2 runs of 2. At a steady 80%, every input was applied, in 2 of 2.
 
@@ -35,7 +35,7 @@ Traces showed two more parts of the loop.
 - A silent client that had not been told to slow down, or had a new connection, sent all of its 235 inputs in each packet.
 - A leader took probes for a sign of a cut, and invited those clients to followers. With 200 players, one server changed 135 addresses a second, and carried 1,038 packets. Their replies then crossed the servers' links too.
 
-## Attempt
+## First fix: silence adds no traffic
 
 Four rules were built together, and left the log's pacing as it was. They ended the collapse in three real cases of four, which shows that the other traffic is the cause.
 
@@ -62,13 +62,24 @@ The first two rows ran before probes were slowed. In the last, the cores were fa
 | Skyreach, seeds that failed | 1 of 12, for late protection | 0 of 12 |
 | The game `heavy` | 4 of 4 | 3 of 8 |
 
-Slower probes for every silent client were built and undone. A leader offers a carrier only while complaints come within 200 ms of each other.
-Priority for the log was not tried. It needs a queue that heeds a mark, which is the network's to give.
+Slower probes for every silent client were built and undone. A leader offered a carrier only while complaints came within 200 ms of each other, which also caused [`queue-delays-carrier`](queue-delays-carrier.md).
 
-## Proposed cure
+## Second fix: the log goes first
 
-A cure makes a silent client's bytes fall below a slowed client's, and lets a follower carry nothing while its link to the leader has a standing queue. It must also hold with `SHARE=1.1`, and within T6's 5 s, though the script allows 8.
+[The decision](../decisions/log-priority.md) has the design. With it, 37 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did.
+The script ran once, with 600 players on four cores that other work shared. It applied 14, 59, 105 and 160% of the inputs in the first four seconds after the trigger, and all from then on.
+
+## What is left
+
+- Two of those seeds had 2% of their links for over 6 s, and were not protected 5 s later. The third applied 89%.
+  A new follower is named only once its acks are within a tick of the commit, which they never are behind the longer queue. Until then no follower is skipped, so that queue stands.
+  A trial named it when it was within a timeout, while the network was short, and then all three seeds passed. It has had no wider sweep, and is not in the code.
+- The script has not run with 3,000 players since, nor with `SHARE=1.1`.
+- Clients of `9f52cbd2` send as much as they did, and only the servers' rules help them. That has not been measured.
+- A player who hears nothing for 2.1 to 2.5 s, though its packets arrive, now gets 6 to 40 fillers, because its client backs off. A tester measured that.
 
 ## Test
+
+The simulator's `play_recovers_from_a_deep_shortage_on_links_with_little_to_spare` passes with Skyreach. The same for `heavy`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. The lab's scenario is `throttle-in-deep`.
 
 [Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.

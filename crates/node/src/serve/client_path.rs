@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{RateLimiter, TICK, Time};
+use surefoot_game::{RateLimiter, TICK, Tick, Time};
 
 use crate::interval::Interval;
 use crate::outbox::PlayerAddress;
@@ -13,6 +13,8 @@ pub(crate) const NOTIFY_EVERY: Duration = Duration::from_millis(20);
 pub(crate) const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// Clients probe several times within this, for as long as they hear nothing.
 pub(super) const COMPLAINT_LIFE: Duration = Duration::from_millis(200);
+/// The rounds of a client that has backed off, or has few frames, are up to this far apart, if one is lost.
+const LONGEST_GAP_IN_COMPLAINTS: Duration = Duration::from_millis(1_300);
 /// How long an original may trail its copy.
 const WATCH_FOR: Duration = Duration::from_millis(250);
 /// Someone who has drawn the replies away once must wait this long to try again.
@@ -26,6 +28,8 @@ const CARRIED_SHARE_BYTES: u32 = 48;
 pub(super) struct ClientPath {
     /// When followers began to say that this client cannot hear us, and when one last did.
     complaints: Option<(Time, Time)>,
+    /// Since when it has complained, however seldom, and which tick it had confirmed all that time.
+    stuck: (Time, Tick),
     /// When its replies began to go through a follower, if they do.
     carried_since: Option<Time>,
     /// When they began to go through the present one.
@@ -69,6 +73,16 @@ impl ClientPath {
 
     pub fn has_complained(&self, now: Time) -> bool {
         self.complaints.is_some_and(|(_, last)| now - last < COMPLAINT_LIFE)
+    }
+
+    /// Returns for how long the client has complained and `confirmed` nothing new, through no fault
+    /// of ours. Call it just before [`ClientPath::note_complaint`].
+    pub fn stuck_for(&mut self, now: Time, confirmed: Tick, is_our_fault: bool) -> Duration {
+        let goes_on = self.complaints.is_some_and(|it| now - it.1 < LONGEST_GAP_IN_COMPLAINTS);
+        if !goes_on || is_our_fault || self.stuck.1 != confirmed {
+            self.stuck = (now, confirmed);
+        }
+        now - self.stuck.0
     }
 
     /// Returns for how long the complaints have gone on since the last that `is_our_fault`.

@@ -139,6 +139,11 @@ impl HotSession {
         is_silence && !self.awaits_lease
     }
 
+    /// The newest tick that its client has said that it holds.
+    pub fn confirmed(&self) -> Tick {
+        self.confirmed.unwrap_or_default()
+    }
+
     #[inline]
     pub fn awaits_lease(&self) -> bool {
         self.awaits_lease

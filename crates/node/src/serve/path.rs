@@ -54,12 +54,14 @@ pub fn handle_complaint<G: Game>(
     };
     let now = serving.cx.env.now;
     let is_our_fault = serving.is_stalled();
-    let lasted = serving.local(slot).path.note_complaint(now, is_our_fault);
+    let local = serving.local(slot);
+    let stuck_for = local.path.stuck_for(now, local.hot.confirmed(), is_our_fault);
+    let lasted = local.path.note_complaint(now, is_our_fault);
     let Some(detour) = detour else { return };
     let carrier = detour.carrier.and_then(|it| serving.cx.view().latest(it));
     let queued = carrier.map_or(Duration::ZERO, |it| serving.cx.io.links.rtt(it).queued());
     let wait = DETOUR_AFTER + QUEUES_BEFORE_DETOUR * queued.saturating_sub(TARGET_DELAY);
-    if lasted >= wait.min(LONGEST_WAIT_FOR_DETOUR) {
+    if lasted >= wait || lasted.max(stuck_for) >= LONGEST_WAIT_FOR_DETOUR {
         invite(serving, slot, detour, &connection.key);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use surefoot_node::counters::Count;
+use surefoot_wire::Kind;
 
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::lasting_faults::SECOND;
@@ -45,4 +46,27 @@ fn behind_a_queue_a_short_silence_gets_no_player_carried_but_a_cut_does() {
     let before = cluster.confirmed(0);
     delay.run(&mut cluster, 12 * SECOND / 10);
     assert!(cluster.confirmed(0) > before);
+}
+
+/// So rare are the probes of a game with few frames, or of a slowed client on a lossy link.
+#[test]
+fn a_player_whose_probes_are_far_apart_is_carried_too() {
+    for mut delay in [Delay::of(0), Delay::of(6)] {
+        let mut cluster = Cluster::playing();
+        cluster.run(200);
+        delay.run(&mut cluster, 2 * SECOND);
+        let leader = ports(cluster.leader()).players;
+        cluster.players[0].deaf_to.push(leader);
+        let (before, mut next_round) = (cluster.confirmed(0), 0);
+        let is_probe = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Probe);
+        for pass in 0..2 * SECOND {
+            if pass < next_round {
+                cluster.from_players.retain(|it| !is_probe(it));
+            } else if cluster.from_players.iter().any(is_probe) {
+                next_round = pass + SECOND / 4;
+            }
+            delay.run(&mut cluster, 1);
+        }
+        assert!(cluster.confirmed(0) > before);
+    }
 }
