@@ -239,6 +239,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`storm-lowers-limit`](storm-lowers-limit.md) | Open |
 | [`longer-path-drops-inputs`](longer-path-drops-inputs.md) | Open |
 | [`slow-lossy-leader-stays`](slow-lossy-leader-stays.md) | Open |
+| [`queue-delays-carrier`](queue-delays-carrier.md) | Mended |
 
 ### The demo and the tutorial
 
