@@ -93,6 +93,15 @@ fn a_full_relay_refuses_a_strangers_login_and_passes_a_players() {
     assert_eq!(refusals, [(20, StatelessReject { attempt, why: Refusal::Full })]);
 }
 
+#[test]
+fn a_full_relay_draws_nobody_who_is_looking_for_another() {
+    let (mut rig, probe) = (Rig::new(SMALL), packet(Kind::Probe, 0));
+    (0..19).for_each(|player| _ = rig.admit(player));
+    assert!(!rig.send(20, &probe).is_empty());
+    rig.admit(19);
+    assert_eq!([20, 0].map(|from| rig.send(from, &probe).is_empty()), [true, false]);
+}
+
 /// No state comes for the others either, as in a failover.
 #[test]
 fn a_player_who_moves_on_a_full_relay_soon_gets_its_own_place_and_nobody_elses() {
