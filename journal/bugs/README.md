@@ -341,6 +341,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`way-back-frees-quarantined`](way-back-frees-quarantined.md) | Mended |
 | [`void-gap-drops-confirmed`](void-gap-drops-confirmed.md) | Mended |
 | [`patch-drains-restarted`](patch-drains-restarted.md) | Mended |
+| [`full-relay-draws-movers`](full-relay-draws-movers.md) | Mended |
 
 ## Found before `9f52cbd2`
 
