@@ -1,1 +1,0 @@
-../patch/kit.py
