@@ -24,6 +24,7 @@ A full gateway was as silent, since a browser does not tell a page why a connect
 
 ## Tests
 
+`a_login_at_a_full_relay_is_refused`, in `testing/end-to-end/server/addresses.rs`, runs a real relay.
 In `crates/relay/tests/relay/strangers.rs`, `a_full_relay_refuses_a_strangers_login_and_passes_a_players` and `a_player_who_moves_on_a_full_relay_soon_gets_its_own_place_and_nobody_elses`.
 For gateways, `a_page_can_learn_that_either_limit_leaves_no_room_for_it`, and `a login at a full gateway is refused` in `web/tests/links.test.js`.
 

@@ -9,9 +9,9 @@ use seccompiler::{
     SeccompRule,
 };
 use skyreach::{Input, Skyreach};
-use surefoot_client::{Client, Event, Token, Watcher};
+use surefoot_client::{Client, Event, Refusal, Status, Token, Watcher};
 use surefoot_game::{Loaded, SessionId, Time};
-use surefoot_player::Sockets;
+use surefoot_player::{Sockets, Ticket, UdpPlayer};
 use surefoot_server::api::TokenRequest;
 use surefoot_server::config::Listen;
 use surefoot_wire::Kind;
@@ -225,6 +225,30 @@ fn players_with_only_ipv4_and_only_ipv6_share_a_cluster() {
         return eprintln!("not run: this host has no IPv6");
     }
     play_through_a_crash(Ipv6Addr::UNSPECIFIED.into(), &[IPV4, IPV6]);
+}
+
+#[test]
+fn a_login_at_a_full_relay_is_refused() {
+    let (mut rig, relay) = (Rig::new(2), wildcard(Ipv4Addr::UNSPECIFIED.into()));
+    rig.configs[0].relays = relay.all_advertised();
+    rig.start_all();
+    let admin = SocketAddr::new(rig.configs[0].admin.bind.ip(), 27_900);
+    let (seed, at) = (rig.configs[0].players.advertised(), relay.bind);
+    let words = format!("relay --servers={seed} --players={at} --admin={admin} --max-players=3");
+    let words = Vec::from_iter(words.split(' ').chain(["--stop-with-parent"]));
+    let (_relay, mut players) = (Running(rig.command(&words).spawn().unwrap()), Vec::new());
+    let outcomes = [Status::Playing; 3].into_iter().chain([Status::Refused(Refusal::Full)]);
+    for (session, outcome) in (0..).map(SessionId).zip(outcomes) {
+        let request = TokenRequest { relayed: true, ..TokenRequest::new(session) };
+        let ticket = Ticket::parse(&rig.admin(0).token(&request).unwrap().token, "").unwrap();
+        let (game, began) = (Loaded::<Skyreach>::new(ticket.token.world_seed), Instant::now());
+        players.push(UdpPlayer::connect(&game, ticket).unwrap());
+        wait_until("it is answered", || {
+            players.iter_mut().for_each(|it| it.frame(|_| Input::facing(90.0, 0.0)).unwrap());
+            players.last().unwrap().status() == outcome
+        });
+        assert!(outcome == Status::Playing || began.elapsed().as_secs() < 15);
+    }
 }
 
 #[test]
