@@ -16,3 +16,5 @@ That is six lines, and needs no change of the client protocol. It was written, b
 ## Test
 
 `a_client_of_a_wiped_world_ends_if_its_player_has_begun_anew_elsewhere`, in `crates/node/tests/behaviour/missed_news.rs`, is expected to fail.
+
+That change is kept in the history as commit `e3c3f6ec`. It has never been run.
