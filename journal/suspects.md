@@ -55,7 +55,13 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 
 ## Not settled
 
-One trial of a zone's loss failed, and its output was not kept. Ten repeats lost nothing. The six that shared their cores all failed to spread the shards within 25 s, which is the likely cause. Two of those paused players for over 12 s, which is not traced.
+One trial of a zone's loss failed, and its output was not kept. Twelve repeats lost nothing. The eight that shared their cores all failed to spread the shards within 25 s, which is the likely cause.
+Balance moves nothing to a worker that is not calm, since T6 forbids moves while all are short. That would also explain a growth on full cores that never evened out. The uneven shards that were seen after a patch, and in a deaf zone, are not traced.
+
+The long pauses of such runs came from the load generator. With everything on four cores beside a sweep, players paused for up to 32 s, and for 6 s before any fault. The generator then checked 0.5 million states.
+With a core for the generator, and the rest on three, it checked 3.4 million, and the longest pause was 0.97 s. That is one run of each.
+
+The status took IDs that differ by 64 for one another. Gossip now names up to four unserved shards or unheard servers exactly (`node/src/id_filter.rs`). Beyond that it may still give a false alarm, but hides no trouble.
 
 ## Not reached
 

@@ -9,7 +9,7 @@ const LAB: &str = "testing/lab";
 
 /// A top-level module of the node may use those in earlier layers. Within a layer, only cycles are barred.
 const LAYERS: &[&str] = &[
-    "admin commands counters disk events facts incident map outbox settings status rank store",
+    "admin commands counters disk events facts id_filter incident map outbox settings status rank store",
     "tuning",
     "budget by_shard draft guard interval memory_disk memory_store replay_window reply_buffers shard_set surroundings wall_clock",
     "state",

@@ -8,9 +8,10 @@ use surefoot_game::Time;
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
+use crate::id_filter::IdFilter;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
-use crate::status::{Condition, IdFilter, Load, StoreHealth};
+use crate::status::{Condition, Load, StoreHealth};
 
 const MAX_TOLD_BYTES: usize = 112;
 /// A worker's sessions are news once they have changed by one part in so many.
@@ -197,8 +198,8 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
-    out.put_varint(load.unserved.0);
-    out.put_varint(load.unheard.0);
+    load.unserved.write(out);
+    load.unheard.write(out);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
@@ -229,7 +230,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         is_patching,
         is_saving,
         has_slow_disk,
-        unserved: IdFilter(reader.varint()?),
-        unheard: IdFilter(reader.varint()?),
+        unserved: IdFilter::read(reader)?,
+        unheard: IdFilter::read(reader)?,
     })
 }
