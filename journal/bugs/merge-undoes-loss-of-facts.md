@@ -29,7 +29,7 @@ A server from before an acceptance is now lent everything, which replaces what i
 
 ## Cost
 
-An accepted loss writes every fact once more, and each `if_revision` from before it gets 412. No server answers for facts meanwhile: with 983,000 of them on three shared cores, that took 100 s in one run, since all servers race for each page.
+An accepted loss writes every fact once more, and each `if_revision` from before it gets 412. No server answers for facts meanwhile: see [`renewal-takes-minutes`](renewal-takes-minutes.md).
 
 ## Tests
 

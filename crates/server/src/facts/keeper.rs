@@ -22,6 +22,8 @@ use crate::hub::{Hub, NO_DATE};
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
 const CHECK_PRIMARY_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A server that has written no page of a renewal for so long is relieved.
+const RENEWER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
 
 const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
     unless another puts them back, merge the store's later copy, or give `\"accept_loss\": true` to \
@@ -125,9 +127,8 @@ impl Keeper {
                 }
                 continue;
             }
-            let renewal = self.hub.facts.holding().renewal(self.hub.cluster.id);
-            if let Some(renewal) = renewal.filter(|_| doubt.is_none()) {
-                self.commit(renewal)?;
+            if doubt.is_none() && self.hub.facts.holding().mirror().awaits_renewal() {
+                self.renew()?;
                 continue;
             }
             if !changes.is_empty() {
@@ -137,6 +138,32 @@ impl Keeper {
                 return Ok(());
             }
         }
+    }
+
+    /// Writes a renewal's pages, or follows the server that does. They change no value, so the workers
+    /// are told only afterwards.
+    fn renew(&mut self) -> Result<()> {
+        let hub = self.hub.clone();
+        loop {
+            let Some(page) = hub.facts.holding().renewal(hub.cluster.id) else { return Ok(()) };
+            if !self.write(page)? {
+                break;
+            }
+        }
+        let look = || {
+            let holding = hub.facts.holding();
+            (holding.mirror().head(), holding.mirror().awaits_renewal())
+        };
+        let (mut last, mut moved_at) = (look().0, Instant::now());
+        while moved_at.elapsed() < RENEWER_IS_GONE_AFTER {
+            self.read_store()?;
+            match look() {
+                (head, awaits) if !awaits || head.run != last.run => break,
+                (head, _) if head != last => (last, moved_at) = (head, Instant::now()),
+                _ => std::thread::sleep(POLL_EVERY),
+            }
+        }
+        Ok(())
     }
 
     /// A server mends an old store if it holds every change that it knows of. Otherwise it can only refuse to believe one.
@@ -251,8 +278,20 @@ impl Keeper {
         Ok(())
     }
 
-    /// Writes to the store, and then to the mirror. Returns false if another server has written first.
+    /// [`Keeper::write`], and then tells the workers.
     fn commit(&mut self, append: Append) -> Result<bool> {
+        let (head, has_records) = (append.head, !append.records.is_empty());
+        let is_written = self.write(append)?;
+        // Players keep what they know, rather than learn facts that are known to be old.
+        let is_latest = head.position >= self.hub.facts.position.load(Relaxed);
+        if is_written && has_records && (self.hub.facts.has_published() || is_latest) {
+            self.hub.facts.holding().publish(&self.hub)?;
+        }
+        Ok(is_written)
+    }
+
+    /// Writes to the store, and then to the mirror. Returns false if another server has written first.
+    fn write(&mut self, append: Append) -> Result<bool> {
         self.check_listed(append.head.run)?;
         // Refusals alone write nothing, but must not go by a deposed primary's facts.
         if append.records.is_empty() {
@@ -266,11 +305,6 @@ impl Keeper {
             (append, self.hub.facts.holding());
         ensure!(holding.mirror().head() == expected, "the store was slow to answer");
         holding.take_page(Page { head, records }, &self.hub);
-        // Players keep what they know, rather than learn facts that are known to be old.
-        if self.hub.facts.has_published() || head.position >= self.hub.facts.position.load(Relaxed)
-        {
-            holding.publish(&self.hub)?;
-        }
         Ok(true)
     }
 }

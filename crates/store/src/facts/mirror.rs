@@ -349,10 +349,15 @@ impl Mirror {
         self.purging(append, if is_last { self.extent.purged } else { 0 })
     }
 
+    /// Whether there is a [`Mirror::renewal`] to make.
+    pub fn awaits_renewal(&self) -> bool {
+        self.marker(ACCEPTED_LOSS) > self.marker(RENEWED)
+    }
+
     /// The next transaction that an accepted loss calls for. Each fact gets a later revision than any that
     /// was given up, and then all else is purged. So this log outranks the lost one wherever the two meet.
     pub fn renewal(&mut self, cluster: u64) -> Option<Append> {
-        let loss = Some(self.marker(ACCEPTED_LOSS)).filter(|it| *it > self.marker(RENEWED))?;
+        let loss = self.awaits_renewal().then(|| self.marker(ACCEPTED_LOSS))?;
         let from = if self.renewed.0 == loss { &self.renewed.1 } else { "" };
         let last = self.after(from).take_while(|it| it.revision > loss).last();
         self.renewed = (loss, last.map_or(from, |it| &it.name).to_owned());
