@@ -65,6 +65,31 @@ fn log_in_elsewhere(cluster: &mut Cluster) {
     cluster.run(50);
 }
 
+/// Its player is further on there, so it would otherwise take another history for its own.
+#[test]
+fn a_client_of_a_wiped_world_ends_if_its_player_has_begun_anew_elsewhere() {
+    let logged_in_after = |seconds| {
+        let mut cluster = Cluster::new(Default::default());
+        let players = std::mem::take(&mut cluster.players);
+        run_s(&mut cluster, seconds);
+        cluster.players = players;
+        run_s(&mut cluster, 2);
+        assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+        cluster
+    };
+    for (old_s, new_s) in [(2, 5), (5, 2)] {
+        let (mut sleeper, mut cluster) =
+            (logged_in_after(old_s).players.remove(0), logged_in_after(new_s));
+        run_s(&mut cluster, 10);
+        sleeper.address = ([10, 0, 1, 0], 1).into();
+        cluster.players.insert(0, sleeper);
+        renew(&mut cluster, 0);
+        run_s(&mut cluster, 3);
+        let statuses = [0, 1].map(|it| cluster.players[it].client.status(cluster.now));
+        assert_eq!(statuses, [Status::Ended(Ending::Replaced), Status::Playing]);
+    }
+}
+
 #[test]
 fn a_client_that_missed_its_replacement_ends_and_does_not_throw_the_new_one_out() {
     for seconds in [1, LONG_S] {
