@@ -1,6 +1,6 @@
 # `all-links-cut`: loss of nine datagrams in ten on every link stops all play
 
-Mended. If every link between servers lost 88 to 95% of its datagrams, players could stop until the loss ended. It cost only service, and play resumed within a second of the fault's end.
+Partly mended. [With still heavier loss](#what-is-left), the pause is too long. It cost only service, and play resumed within a second of the fault's end.
 
 ## How it showed
 
@@ -64,7 +64,7 @@ The least window is now what that rate carries in a timeout, and a timeout repea
 
 The fallback itself is left as it was, because a path whose MTU has shrunk also shows as loss.
 
-## Heavier loss
+## What is left
 
 These figures are from before that change.
 
@@ -76,18 +76,16 @@ These figures are from before that change.
 | Two replicas of six servers lose 88% | 2.3 s, and 2.7 s with the earlier rules |
 | Those two lose 92% to 98% both ways | From 4.6 s to the end of the run, as before or better |
 
-Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](../decisions/link-budget.md) made it worse.
-So a link that loses nine in ten, and whose receiver has no better one, now sends up to 32, within the usual budget. In 16 runs with two players, the longest pause at 95% fell from 8.3 s to 1.1 s.
-The test is `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty`. No number of copies serves for every loss: nothing above 95% was tried again, nor were the last two rows.
+Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](../decisions/link-budget.md) made it worse. `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` is expected to fail.
 
-The living game [still failed at 88%](../../reports/promises/11-d8c65949.md): `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
+The living game [still fails at 88%](../../reports/promises/11-d8c65949.md): `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
 Three more runs, side by side on five cores, paused for 5.0, 6.4 and 7.0 s. All nine servers fell back to small datagrams.
 
 - We guessed that overload had stopped the copies. But the level, read about once a second, was 0 in all readings but one, which was 1.
 - Nor does it take a false failover: the first of those runs had none.
 - So small datagrams with a large log are the likely cause, though that is not shown. A window then has three times as many, and a third of them are lost in all eight copies.
 
-`players_whose_states_are_often_logged_do_not_pause_for_long_on_such_links` has those conditions, and paused for 2.6 s. It passes now that [acks list their gaps](../decisions/log-priority.md).
+`players_whose_states_are_often_logged_do_not_pause_for_long_on_such_links` has those conditions, and is expected to fail. It pauses for 2.6 s.
 
 ## Cost
 

@@ -1,8 +1,6 @@
 # `crash-in-a-shortage`: a crash while the network is short pauses players for over 2 s
 
-Partly mended. If the game has large inputs, its servers have only 75% of the network that they need, and one of them also crashes, players may pause for up to 3 s and lose inputs.
-
-No run had a wrong state, and play was on time again 3 s after the shortage.
+Open. It costs service and unconfirmed inputs. No run had a wrong state, and play was on time again 3 s after the shortage.
 
 ## How it showed
 
@@ -25,13 +23,6 @@ A fix probably needs clients that give up some of their inputs when they are tol
 
 [A budget of bytes for each link](../decisions/link-budget.md) did not help either.
 
-## What has helped
-
-[The log no longer yields](../decisions/log-priority.md), and a session that has run out of grace gives up its backlog, which needed no change of the protocol.
-In the simulator, behind policers, about one seed in four still drops inputs, and one in 12 pauses for over 2 s. Before, one in two failed, with pauses of up to 5.7 s. The longest is now about 2.5 s.
-
-The traces show two causes. A new follower needs a snapshot and the whole log, just when there is least room. And the level falls whenever the loss stops, so the limit is overrun every few seconds.
-
 ## Test
 
-`a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers.
+`a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers, where one seed in five shows it. With queues, one of 60 did.

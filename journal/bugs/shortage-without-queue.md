@@ -1,8 +1,6 @@
 # `shortage-without-queue`: servers behind a policer do not slow down, and shards move in vain
 
-Partly mended. If a policer drops a quarter of what servers send or receive, and the game has large inputs, players now and then lose a few. With large states and clients that never slow down, they paused for 10 s. Behind a limit that drops by chance, on what servers receive, they may pause for 3 s.
-
-No run had a wrong state.
+Partly mended. It cost service and unconfirmed inputs, and still can [with large inputs](#what-is-left), or [behind a limit that drops by chance](#a-limit-that-drops-by-chance). No run had a wrong state.
 
 ## How it showed
 
@@ -38,7 +36,7 @@ To send more and less in turn, and compare what arrives, was not built. One work
 The first version counted only links with a proof of their own. But copies stop with the first proofs, so other links never got theirs, the level fell to 0 again and again, and 5 seeds of 400 failed.
 
 The verdict also lapsed when the one link with a proof lost nothing for 5 s, though the others went on losing. Workers were then calm, and balance moved a shard.
-So a policed worker now hands a proof, its own or a peer's, to each link that loses, unless rows of copies have overturned it there.
+So a policed worker now hands its verdict to each link that loses, unless rows of copies have overturned it there.
 
 ## Tests
 
@@ -58,9 +56,7 @@ Three more flags in each datagram between servers, which often take one more byt
 
 ## What is left
 
-Since [the log no longer yields](../decisions/log-priority.md), one of the game `heavy`'s first 300 seeds dropped inputs, and none paused for over 2 s. Five moved a shard. The three that were traced had 98% of their need, which probably overruns a policer too seldom for its verdict to last.
-
-Before that, 7 of the simulator's first 400 seeds still drop inputs, one pauses for 2.6 s, and 8 move a shard. Before the mend for [a limit that drops by chance](#a-limit-that-drops-by-chance), 17 dropped inputs and 4 moved one. Those that were traced have the policer on what servers receive.
+With the game `heavy`, whose inputs take most of the bytes, 7 of the simulator's first 400 seeds still drop inputs, one pauses for 2.6 s, and 8 move a shard. Before the mend for [a limit that drops by chance](#a-limit-that-drops-by-chance), 17 dropped inputs and 4 moved one. Those that were traced have the policer on what servers receive.
 Before followers were skipped behind a policer, 16 of 120 dropped inputs. The level falls to 0 whenever the loss stops, and skipped followers come back, so the limit is overrun again and again. Three further changes were built and undone.
 
 | Change | Seeds of 160 that failed |
@@ -121,7 +117,6 @@ In the node's test cluster, four servers had 20 to 250 players, for 20 s. Each r
 | 92% of that | 43 | 10 | 16.4 s | 4.0 s | 23.1 | 6.4 |
 
 **Left:** a limit on what the servers of few players receive. At 75%, all 16 runs with 20 or 40 players paused for over 2 s, two of eight with 120, and none of eight with 250.
-Since the log no longer yields, 7 runs of 36 with 20 to 120 players pause for over 2 s, and the longest for 3.1 s. [One mend that all but cures it](../decisions/log-priority.md#what-lost) does harm behind noise.
 Probably the copies of other links' heartbeats fill so small a limit, and the test then says noise. No real server has run behind such a limit.
 
 **Cost:** noise of 80% or more sometimes begins mildly by chance, and then goes without copies for 0.8 s. Of 1,008 runs with 70% to 88% on every link, 21 slowed down, and one paused for 2.25 s. Before, none paused for over 1.1 s.

@@ -128,14 +128,6 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    /// Links that carry next to nothing for 8 s leave T3 too little of its time, so T6's deadline holds.
-    pub fn is_recovering_on_tight_links(&self) -> bool {
-        let (shortage, players) = (self.plan.shortage, self.players.as_ref());
-        shortage.zip(players).is_some_and(|(it, players)| {
-            it.afterwards.is_some() && self.now < players.started_at + it.recovered_by()
-        })
-    }
-
     pub fn throttle(&mut self, id: ServerId, resource: Resource, share: Option<f64>) {
         let is_tight = self.plan.shortage.is_some_and(|it| it.afterwards.is_some());
         let (now, server) = (self.now, self.server(id));

@@ -41,11 +41,7 @@ pub(super) const LOSES_BY_CHANCE: u32 = 256;
 pub(super) const IS_SCRAMBLED: u32 = 512;
 /// "Our link lags, and I have another that is prompt."
 pub(super) const LAGS_ALONE: u32 = 1024;
-/// "Fewer than one in nine reach me, and I have no better link."
-pub(super) const LOSES_NEARLY_ALL: u32 = 2048;
-/// "Rows of copies show that policer, so it is no guess that is being tested."
-pub(super) const HAS_PROOF: u32 = 4096;
-const HELD_SHIFT: u32 = 13;
+const HELD_SHIFT: u32 = 11;
 const HELD_UNIT: Duration = Duration::from_micros(64);
 
 /// Who sends a datagram to whom, and which of the sender's it is.

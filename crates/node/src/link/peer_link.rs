@@ -53,8 +53,8 @@ pub(super) struct Sender<'a> {
     pub last_number: &'a mut u64,
     /// The flags by which the peers learn of this worker's other links.
     pub surveyed: u32,
-    /// Only such a worker sends copies.
-    pub has_bandwidth: bool,
+    /// Only a calm worker sends copies.
+    pub is_calm: bool,
     /// The length of a full datagram.
     pub full_bytes: usize,
     pub out: &'a mut Datagrams<SocketAddr>,
@@ -168,7 +168,7 @@ impl PeerLink {
             return;
         }
         self.cuts.push(self.queued.len());
-        let room = self.room_for_copies(now, sender.has_bandwidth);
+        let room = self.room_for_copies(now, sender.is_calm);
         let mut from = 0;
         for &until in &self.cuts {
             let messages = &self.queued[std::mem::replace(&mut from, until)..until];
@@ -196,14 +196,12 @@ impl PeerLink {
         self.detector.note_sent();
     }
 
-    fn room_for_copies(&self, now: Time, has_bandwidth: bool) -> Room {
+    fn room_for_copies(&self, now: Time, is_calm: bool) -> Room {
         let is_urgent =
             self.queued.len() <= URGENT_BYTES && self.detector.is_silent(now, UNANSWERED_AFTER);
-        match has_bandwidth {
-            true if is_urgent && self.order.loss.is_hopeless && !self.is_policed() => Room::Utmost,
-            _ if is_urgent && (has_bandwidth || self.is_policed()) => Room::Blind,
+        match is_calm {
+            _ if is_urgent && (is_calm || self.is_policed()) => Room::Blind,
             _ if self.says(IS_POLICED) => Room::Policed,
-            true if self.says(LOSES_BY_CHANCE) && self.says(LOSES_NEARLY_ALL) => Room::Utmost,
             true if self.says(LOSES_BY_CHANCE) => Room::Plenty,
             true => Room::Unknown,
             false => Room::None,
@@ -214,14 +212,11 @@ impl PeerLink {
     fn flags(&self, now: Time, surveyed: u32) -> u32 {
         // Nobody is to step aside on our word for loss that may be a shortage.
         let withheld = flag(HAS_CLEAN_LINK, self.repetition.policing.is_suspected(now));
-        let must_serve = surveyed & HAS_ONLY_LOSSY_LINKS != 0;
         surveyed & !withheld & !flag(LAGS_ALONE, !self.lags())
             | flag(LOSES_MANY, self.order.loss.is_heavy())
-            | flag(LOSES_NEARLY_ALL, self.order.loss.is_hopeless && must_serve)
             | flag(STILL_LOSES, self.order.loss.goes_on())
             | flag(IS_SCRAMBLED, self.order.loss.is_scrambled)
             | flag(IS_POLICED, self.repetition.has_found_limit())
-            | flag(HAS_PROOF, self.repetition.policing.is_detected)
             | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
     }
 

@@ -58,7 +58,7 @@ impl Policing {
         }
     }
 
-    /// Another link of this worker has the proof, at either end. Copies have stopped since, so this one would never
+    /// Another link of this worker has the proof. Copies have stopped since, so this one would never
     /// get its own, and the shortage would be forgotten whenever that one link was spared for a while.
     pub fn share_verdict(&mut self) {
         if !self.is_detected && !self.is_acquitted {

@@ -4,8 +4,10 @@
 use surefoot_node::counters::Count;
 
 use crate::cluster::Cluster;
-use crate::lasting_faults::SECOND;
+use crate::cluster::player::Player;
+use crate::lasting_faults::{SECOND, longest_pause};
 use crate::long_links::Link;
+use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
 
 #[test]
@@ -27,4 +29,20 @@ fn no_input_is_dropped_from_three_seconds_after_a_round_trip_has_risen_for_good(
     link.play(&mut cluster, 14, 1_200, false);
     let fillers = cluster.count(Count::Fillers) - before;
     assert!(fillers == 0, "longer-path-drops-inputs: {fillers} fillers");
+}
+
+fn short_of_cpu() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..20).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    cluster.servers.iter_mut().for_each(|it| it.pass.backlogged = true);
+    cluster.run(100);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "lossy-and-short")]
+fn players_do_not_pause_for_long_while_links_are_lossy_and_servers_are_short_of_cpu() {
+    let pause = longest_pause(&mut short_of_cpu(), 15 * SECOND, lose(0, 88, |_, _| true));
+    assert!(pause <= 2 * SECOND, "lossy-and-short: a pause of {pause} passes");
 }

@@ -14,11 +14,11 @@ fn pauses_behind_policers(args: &str) -> Vec<u32> {
     pauses.map(|it| it.split(' ').next().unwrap().parse().unwrap()).collect()
 }
 
-/// About one seed in 300 fails, so there are many.
+/// About one seed in 60 fails, so there are many.
 #[test]
 #[should_panic(expected = "shortage-without-queue")]
 fn no_large_input_is_dropped_behind_a_policer() {
-    for first in (0..3_000).step_by(20) {
+    for first in (0..400).step_by(20) {
         let pauses = pauses_behind_policers(&format!("--seeds {first}..{}", first + 20));
         assert!(pauses.is_empty(), "shortage-without-queue: drops, and pauses of {pauses:?} ms");
     }

@@ -13,7 +13,7 @@ use surefoot_server::api::{AbsentServers, AcceptLoss, ClusterStatus};
 
 use super::aim::{self, Struck};
 use super::store_faults;
-use super::throttle::{self, MEASURED_FOR, Needs, Reading};
+use super::throttle::{self, MEASURED_FOR, Reading};
 use super::zones;
 use crate::generator::Generators;
 use crate::rig::{Cause, Cut, End, Life, Rig};
@@ -62,7 +62,6 @@ pub struct Faults<'a> {
     /// The machine of the store that a fault hit, by the fault's ID.
     struck_in_store: BTreeMap<&'a str, usize>,
     readings: BTreeMap<usize, Reading>,
-    needs: BTreeMap<usize, Needs>,
     random: StdRng,
     can_filter: bool,
 }
@@ -86,7 +85,6 @@ impl<'a> Faults<'a> {
             struck: BTreeMap::new(),
             struck_in_store: BTreeMap::new(),
             readings: BTreeMap::new(),
-            needs: BTreeMap::new(),
             random,
             can_filter,
         }
@@ -296,16 +294,7 @@ impl<'a> Faults<'a> {
         match fault.throttle() {
             Some(it) if on => {
                 let reading = self.readings.get(&index).context("its need was not measured")?;
-                let needs = reading.needs(it.resource, rig)?;
-                needs.impose(it, &struck.servers, rig)?;
-                self.needs.insert(index, needs);
-            }
-            Some(it @ scenario::Throttle { eases: Some((_, share)), .. }) => {
-                self.needs[&index].impose(
-                    scenario::Throttle { share, ..it },
-                    &struck.servers,
-                    rig,
-                )?;
+                reading.impose(it, &struck.servers, rig)?;
             }
             Some(it) => {
                 struck

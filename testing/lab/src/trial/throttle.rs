@@ -31,24 +31,17 @@ impl Reading {
         rig.servers.iter().map(read).collect::<Result<_>>().map(Reading)
     }
 
-    /// What each server has used in a second since. One that was not there is left out.
-    pub fn needs(&self, resource: Resource, rig: &Rig) -> Result<Needs> {
-        let now = Reading::take(resource, rig)?;
-        let need = |(id, (to, after)): (ServerId, (Instant, f64))| {
-            let (from, before) = self.0.get(&id)?;
-            Some((id, (after - before) / (to - *from).as_secs_f64()))
-        };
-        Ok(Needs(now.0.into_iter().filter_map(need).collect()))
-    }
-}
-
-/// A limit on one server changes what the others use, so all are measured before any is limited.
-pub struct Needs(BTreeMap<ServerId, f64>);
-
-impl Needs {
+    /// Limits each server to a share of what it has used since. One that was not there is spared.
     pub fn impose(&self, throttle: Throttle, ids: &[ServerId], rig: &mut Rig) -> Result<()> {
-        let mut needs = self.0.iter().filter(|(id, _)| ids.contains(id));
-        needs.try_for_each(|(id, need)| limit(throttle, *need, rig.server(*id)))
+        // A limit on one server changes what the others use, so all are measured first.
+        let now = Reading::take(throttle.resource, rig)?;
+        for id in ids {
+            let Some(((from, before), (to, after))) = self.0.get(id).zip(now.0.get(id)) else {
+                continue;
+            };
+            limit(throttle, (after - before) / (*to - *from).as_secs_f64(), rig.server(*id))?;
+        }
+        Ok(())
     }
 }
 

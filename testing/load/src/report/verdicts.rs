@@ -1,13 +1,12 @@
 //! The promises, and whether a run kept them.
 
 use super::figures::ratio;
-use super::{FaultFigures, OfflineFigures, Replay, Report, Rigour, SecondFigures, Verdict};
+use super::{FaultFigures, OfflineFigures, Replay, Report, Rigour, Verdict};
 use crate::scenario::{CRASH_SPACING, Throttle};
 use crate::tally::{Plan, Players};
 
 const ON_TIME_SHARE: f64 = 0.99;
 const FRESH_SHARE: f64 = 0.95;
-const APPLIED_SHARE: f64 = 0.95;
 const PROMPT_JOIN_SHARE: f64 = 0.99;
 const MAX_SILENCE_MS: f64 = 250.0;
 const MAX_PAUSE_MS: f64 = 2_000.0;
@@ -25,7 +24,7 @@ pub(super) fn judge(report: &mut Report, honest: &Players, plan: &Plan, record_e
     judge.safety(report);
     judge.offline_players(report.offline_players, plan);
     judge.steady_play(report, honest);
-    report.faults.iter().for_each(|fault| judge.fault(fault, &report.seconds));
+    report.faults.iter().for_each(|fault| judge.fault(fault));
     judge.joins(honest);
     let broken = judge.verdicts.iter().filter(|verdict| verdict.counts && !verdict.held);
     report.failures = broken.map(|it| format!("{}: {}", it.promise, it.finding)).collect();
@@ -170,7 +169,7 @@ impl Judge {
         }
     }
 
-    fn fault(&mut self, fault: &FaultFigures, seconds: &[SecondFigures]) {
+    fn fault(&mut self, fault: &FaultFigures) {
         let id = &fault.id;
         if fault.at_s.is_none() {
             return self.rule("T3", Rigour::SafetyAndPause, false, format!("`{id}` never struck"));
@@ -178,7 +177,7 @@ impl Judge {
         if fault.may_stall {
             return;
         } else if let Some(throttle) = fault.throttle {
-            return self.throttle(fault, throttle, seconds);
+            return self.throttle(fault, throttle);
         }
         let pause = fault.pause_max_ms;
         let finding = format!("worst pause across `{id}` {pause:.0} ms (at most 2000)");
@@ -204,7 +203,7 @@ impl Judge {
         }
     }
 
-    fn throttle(&mut self, fault: &FaultFigures, throttle: Throttle, seconds: &[SecondFigures]) {
+    fn throttle(&mut self, fault: &FaultFigures, throttle: Throttle) {
         let FaultFigures { id, pause_max_ms: pause, inputs_dropped, logouts, .. } = fault;
         if throttle.must_play_on() {
             let finding = format!("worst pause across `{id}` {pause:.0} ms (at most 2000)");
@@ -217,25 +216,6 @@ impl Judge {
         if let Some(moves) = fault.moves_while_all_were_short {
             let finding = format!("{moves} shards left a live server while `{id}` kept all short");
             self.rule("T6", Rigour::Full, moves == 0, finding);
-        }
-        // On a link with little to spare, inputs may be slowed down.
-        if let Some((after, _)) = throttle.eases {
-            let from_s = fault.at_s.unwrap_or(0.0) + (after + throttle.recovery()).as_secs_f64();
-            let judged = seconds.iter().filter(|it| f64::from(it.second) >= from_s.round());
-            let (applied, scheduled) = judged.fold((0, 0), |(applied, scheduled), it| {
-                (applied + it.inputs_applied, scheduled + it.inputs_scheduled)
-            });
-            let (share, within) = (ratio(applied, scheduled), throttle.recovery().as_secs());
-            let finding = format!(
-                "{} of inputs applied from {within} s after `{id}` eased (at least 95%)",
-                percent(share)
-            );
-            return self.rule(
-                "T6",
-                Rigour::SafetyAndPause,
-                scheduled > 0 && share >= APPLIED_SHARE,
-                finding,
-            );
         }
         let when = format!("{} s after `{id}` ended", throttle.recovery().as_secs());
         self.on_time("T6", fault.recovered_on_time_share.unwrap_or(0.0), &when);

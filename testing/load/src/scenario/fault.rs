@@ -9,7 +9,7 @@ use super::value::{Span, seconds};
 use crate::stage::RECOVERY;
 
 /// T6: down to this share of its need, a cluster slows and does not stop.
-pub(super) const LEAST_SHARE_TO_PLAY_ON: f64 = 0.75;
+const LEAST_SHARE_TO_PLAY_ON: f64 = 0.75;
 /// T6: with less, it has this long to recover.
 const SLOW_RECOVERY: Duration = Duration::from_secs(5);
 const DEFAULT_QUEUE: Span = Span::exactly(300.0);
@@ -48,8 +48,6 @@ pub struct Fault {
     pub resource: Option<Resource>,
     /// How much of it is left.
     pub share: Option<f64>,
-    /// How much is left after `for_s`, to the end of the run. By default there is no limit then.
-    pub then_share: Option<f64>,
     /// The longest wait in a throttled link's queue.
     pub queue_ms: Option<Span>,
     /// Overrides the guess of [`super::Scenario::may_stall`].
@@ -117,9 +115,6 @@ pub struct Throttle {
     pub share: f64,
     /// A datagram that would wait longer than this for a link is dropped.
     pub queue: Duration,
-    /// After how long it eases to which share, if it is never lifted.
-    #[serde(default)]
-    pub eases: Option<(Duration, f64)>,
 }
 
 impl Throttle {
@@ -228,7 +223,6 @@ impl Fault {
             by_s: None,
             resource: None,
             share: None,
-            then_share: None,
             queue_ms: None,
             expect: None,
         }
@@ -253,8 +247,7 @@ impl Fault {
     /// Its limit, if it is a `throttle`.
     pub fn throttle(&self) -> Option<Throttle> {
         let queue = seconds(self.queue_ms.unwrap_or(DEFAULT_QUEUE).low / 1e3);
-        let eases = self.lasts().zip(self.then_share);
-        Some(Throttle { resource: self.resource?, share: self.share?, queue, eases })
+        Some(Throttle { resource: self.resource?, share: self.share?, queue })
     }
 
     /// Whether it takes a machine away without warning.

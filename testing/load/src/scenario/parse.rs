@@ -6,7 +6,6 @@ use surefoot_game::fixed::Rng;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
-use super::fault::LEAST_SHARE_TO_PLAY_ON;
 use super::{Action, CLEAN, Ids, Population, Scenario, Span};
 
 /// What is wrong with a scenario.
@@ -151,10 +150,7 @@ fn check_fault_keys(scenario: &Scenario, source: &Source) -> Result<(), Scenario
         let recovered = it.throttle().map(|throttle| end + throttle.recovery());
         let overlaps = scenario.faults[..index].iter().any(|other| {
             let other_end = other.at() + other.lasts().unwrap_or_default();
-            is_throttle
-                && other.resource == it.resource
-                && (other.at() < end || it.then_share.is_some())
-                && (it.at() < other_end || other.then_share.is_some())
+            is_throttle && other.resource == it.resource && other.at() < end && it.at() < other_end
         });
         let only = "a `throttle` needs it, and no other action takes it";
         let (is_partition, partitions_only) =
@@ -172,13 +168,6 @@ fn check_fault_keys(scenario: &Scenario, source: &Source) -> Result<(), Scenario
             (is_throttle != it.resource.is_some(), "resource", only),
             (is_throttle != it.share.is_some(), "share", only),
             (it.share.is_some_and(|it| !it.is_normal() || it < 0.0), "share", "must be above 0"),
-            (!is_throttle && it.then_share.is_some(), "then_share", "only a `throttle` takes it"),
-            (
-                it.then_share
-                    .is_some_and(|it| !(LEAST_SHARE_TO_PLAY_ON..f64::INFINITY).contains(&it)),
-                "then_share",
-                "must be at least 0.75",
-            ),
             (!is_throttle && it.queue_ms.is_some(), "queue_ms", "only a `throttle` takes it"),
             (is_throttle && it.at().is_zero(), "at_s", "nothing has been used by then"),
             (is_throttle && it.for_s.is_none(), "for_s", "a `throttle` must end"),
