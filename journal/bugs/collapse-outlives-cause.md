@@ -64,22 +64,20 @@ The first two rows ran before probes were slowed. In the last, the cores were fa
 
 Slower probes for every silent client were built and undone. A leader offered a carrier only while complaints came within 200 ms of each other, which also caused [`queue-delays-carrier`](queue-delays-carrier.md).
 
-## Second fix: the log goes first
+## A second fix, taken back
 
-[The decision](../decisions/log-priority.md) has the design. With it, 37 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did.
-The script ran once, with 600 players on four cores that other work shared. It applied 14, 59, 105 and 160% of the inputs in the first four seconds after the trigger, and all from then on.
+[Priority for the log](../decisions/log-priority.md) had 37 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did. With it the script was right with 600 players, in one run each at 80%, at 110% and with clients of `9f52cbd2`.
+But it dropped inputs on real servers in a milder shortage, which is the commoner case.
 
 ## What is left
 
-- Two of those seeds had 2% of their links for over 6 s, and were not protected 5 s later. The third applied 89%.
-  A new follower is named only once its acks are within a tick of the commit, which they never are behind the longer queue. Until then no follower is skipped, so that queue stands.
-  A trial named it when it was within a timeout, while the network was short, and then all three seeds passed. It has had no wider sweep, and is not in the code.
-- The script has not run with 3,000 players since, nor with `SHARE=1.1`.
-- Clients of `9f52cbd2` send as much as they did, and only the servers' rules help them. That has not been measured.
+- `heavy` still fails over half of the simulator's seeds.
+- The script has not run on the first fix alone with 3,000 players, nor with `SHARE=1.1`.
+- Clients of `9f52cbd2` send as much as they did.
 - A player who hears nothing for 2.1 to 2.5 s, though its packets arrive, now gets 6 to 40 fillers, because its client backs off. A tester measured that.
 
 ## Test
 
-The simulator's `play_recovers_from_a_deep_shortage_on_links_with_little_to_spare` passes with Skyreach. The same for `heavy`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. The lab's scenario is `throttle-in-deep`.
+The simulator's `play_recovers_from_a_deep_shortage_on_links_with_little_to_spare` passes with Skyreach. The same for `heavy`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail.
 
 [Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.

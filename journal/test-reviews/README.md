@@ -54,4 +54,4 @@ A test that is wrong may be replaced only by one as strict. Each page says which
 | [World](world.md) | Tests that changed with the living world |
 | [Zones](zones.md) | Tests that zones and the one policy replaced |
 | [A thirty-second check](thirty-second-check.md) | What changed with the ranking, the origins of views and a backend's commands in the lab. One judge and two tests were made strict again |
-| [A thirty-third check](thirty-third-check.md) | What changed with the log's priority, the clients' directory and the stricter judge. Five checks and four promises were made strict again |
+| [A thirty-third check](thirty-third-check.md) | What changed with the clients' directory and the stricter judge. Five checks and four promises were made strict again |
