@@ -76,7 +76,7 @@ These figures are from before that change.
 | Two replicas of six servers lose 88% | 2.3 s, and 2.7 s with the earlier rules |
 | Those two lose 92% to 98% both ways | From 4.6 s to the end of the run, as before or better |
 
-Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](../decisions/link-budget.md) made it worse. `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` is expected to fail.
+Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](../decisions/link-budget.md) made it worse. So a worker whose links are all lossy now sends up to 32 on one that loses nine in ten, within the usual budget. With that, `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` passes. So does the test of 250 players at 88%, whose seed 5 had come to pause for 3.3 s. Neither was tried with real processes.
 
 The living game [still fails at 88%](../../reports/promises/11-d8c65949.md): `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
 Three more runs, side by side on five cores, paused for 5.0, 6.4 and 7.0 s. All nine servers fell back to small datagrams.

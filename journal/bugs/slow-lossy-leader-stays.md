@@ -39,4 +39,4 @@ Neither is built. Both would also move shards off a server behind a full queue, 
 
 ## Test
 
-`a_server_whose_link_is_just_too_quick_to_lag_and_loses_a_quarter_pauses_nobody_for_long` is expected to fail. On its simulated clock, a loss of 20% paused players for up to 1.9 s in four seeds, and 25% for over 2 s in five seeds of twelve.
+`a_server_whose_link_is_just_too_quick_to_lag_and_is_lossy_pauses_nobody_for_long` is expected to fail. On its simulated clock, a loss of 20% paused players for up to 1.9 s in four seeds, and 25% for over 2 s in five seeds of twelve. That was with [the log's priority](../decisions/log-priority.md). Without it no seed of 24 fails at 25%, so the test also tries 35 and 45%.

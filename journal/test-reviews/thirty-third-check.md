@@ -55,4 +55,4 @@ The reader read these answers to its verdicts too.
 - **Still laxer:** `full-relay-says-nothing`, `upgrade-undoes-drain`, the stops of `mixes.py`, and admission's reserve.
 
 After this reading, `a_login_at_a_full_relay_is_refused` was added, which has a real relay refuse a real client.
-[The log's priority](../decisions/log-priority.md) was then taken back, and with it the deadline of `--tight-links` and the wider searches of two expected failures.
+[The log's priority](../decisions/log-priority.md) was then taken back, and with it the deadline of `--tight-links` and the wider searches of two expected failures. The expected failure of `slow-lossy-leader-stays` then needed heavier losses to show, and one of `all-links-cut` now passes. No second reader has seen those two.

@@ -168,7 +168,7 @@ impl PeerLink {
             return;
         }
         self.cuts.push(self.queued.len());
-        let room = self.room_for_copies(now, sender.is_calm);
+        let room = self.room_for_copies(now, sender);
         let mut from = 0;
         for &until in &self.cuts {
             let messages = &self.queued[std::mem::replace(&mut from, until)..until];
@@ -196,10 +196,14 @@ impl PeerLink {
         self.detector.note_sent();
     }
 
-    fn room_for_copies(&self, now: Time, is_calm: bool) -> Room {
+    fn room_for_copies(&self, now: Time, sender: &Sender) -> Room {
+        let is_calm = sender.is_calm;
+        let must_serve = sender.surveyed & HAS_ONLY_LOSSY_LINKS != 0;
+        let is_dire = must_serve && self.order.loss.is_hopeless && !self.is_policed();
         let is_urgent =
             self.queued.len() <= URGENT_BYTES && self.detector.is_silent(now, UNANSWERED_AFTER);
         match is_calm {
+            true if is_dire && (is_urgent || self.says(LOSES_BY_CHANCE)) => Room::Utmost,
             _ if is_urgent && (is_calm || self.is_policed()) => Room::Blind,
             _ if self.says(IS_POLICED) => Room::Policed,
             true if self.says(LOSES_BY_CHANCE) => Room::Plenty,

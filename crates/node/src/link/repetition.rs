@@ -14,6 +14,8 @@ use super::policing::Policing;
 use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
 
 const WISH_MASK: u8 = 0b11;
+/// They leave one datagram in five lost, where nineteen in twenty were.
+const UTMOST_DOUBLINGS: u8 = 5;
 const FIRST_COPY: u8 = 4;
 const LAST_COPY: u8 = 8;
 const SERIAL_SHIFT: u32 = 4;
@@ -44,6 +46,8 @@ pub(super) struct Repetition {
 pub(super) enum Room {
     /// Its loss has been shown to be noise.
     Plenty,
+    /// So few arrive that the most copies which a note can ask for are too few.
+    Utmost,
     Unknown,
     /// Nothing comes back, so neither would a wish for copies.
     Blind,
@@ -67,6 +71,7 @@ impl Repetition {
     pub fn plan(&mut self, now: Time, bytes: usize, wish: u8, room: Room) -> (u32, u8) {
         let copies = match room {
             Room::Blind => self.spend(now, bytes, WISH_MASK),
+            Room::Utmost => self.spend(now, bytes, UTMOST_DOUBLINGS).max((1 << WISH_MASK) - 1),
             _ if self.wished == 0 => 0,
             // Where traffic is dense, the next datagram shows a rare loss at once.
             Room::Plenty if self.wished > 1 => (1 << self.wished) - 1,

@@ -456,7 +456,6 @@ fn many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten
 }
 
 #[test]
-#[should_panic(expected = "all-links-cut")]
 fn players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty() {
     play_while_every_link_loses(2, 95);
 }

@@ -138,11 +138,11 @@ fn a_link_that_repeats_old_datagrams_does_not_lag() {
 
 #[test]
 #[should_panic(expected = "slow-lossy-leader-stays")]
-fn a_server_whose_link_is_just_too_quick_to_lag_and_loses_a_quarter_pauses_nobody_for_long() {
-    for seed in 0..24 {
+fn a_server_whose_link_is_just_too_quick_to_lag_and_is_lossy_pauses_nobody_for_long() {
+    for (seed, percent) in (0..24).flat_map(|seed| [(seed, 25), (seed, 35), (seed, 45)]) {
         let mut cluster = busy_cluster(2);
         let line = growing_delay(&cluster, is_from_it, (55, 0));
-        let loss = lose(seed, 25, |from, _| from == SLOW);
+        let loss = lose(seed, percent, |from, _| from == SLOW);
         let pause = worst_pause(&mut cluster, 15 * SECOND, |it| {
             line(it);
             loss(it);
