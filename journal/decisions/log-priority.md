@@ -1,7 +1,7 @@
 # The log does not yield on a full link
 
 **This was built as `900f8e34`, and taken back.** With it, real servers of the game `heavy` broke T6 at 75% of their bandwidth in 4 runs of 6: pauses of up to 3.2 s, and up to 57,258 dropped inputs.
-The two builds before it dropped none in 12 runs beside those, and paused for 1.4 s at most. The simulator had not shown that. Which of its six parts is to blame is not known. Run `play_slows_down_and_goes_on_with_three_quarters_of_the_bandwidth` many times before you try it again.
+The two builds before it dropped none in 12 runs beside those, and paused for 1.4 s at most. The simulator had not shown that. Which of its six parts is to blame is not known. It may not be the whole cause. Without it, debug builds still failed in 10 of 13 runs with other clusters or a compiler beside them, and in 4 of 4 with the offer of `b2b47e49` switched off too. So did 3 of 5 of `821e7228`'s release build, and none of 4 of `ca90dad1`'s. Run `play_slows_down_and_goes_on_with_three_quarters_of_the_bandwidth` many times before you try it again.
 
 ## The problem
 
