@@ -66,9 +66,6 @@ With a core for the generator, and the rest on three, it checked 3.4 million, an
 
 Two servers once exited with 4 when six were stopped while etcd was frozen. A repeat of that run, `stop-all` 31232, held every promise, and it is not traced.
 
-The status takes IDs that differ by 64 for one another, since gossip has one bit for each remainder. By reading, that gives false alarms and hides no trouble. A partial mend is in the history as `f6872534`. With it a test of heavy loss failed, so it is not in the code.
-Naming up to four IDs exactly was built, and left out. It mends only a part, and with it 250 players at 88% loss paused for 3.3 s in one seed of their test. That was before the log had priority on a full link, and is not traced.
-
 ## Not reached
 
 - The 731 unanswered sessions of [the overloaded million](../reports/million.md).

@@ -38,9 +38,6 @@ impl Load {
             // These become a condition, if they are this worker's alone.
             outvoted: _,
             has_slow_disk: _,
-            // These concern single shards and links.
-            unserved: _,
-            unheard: _,
             // Balance weighs these.
             sessions: _,
             shards: _,

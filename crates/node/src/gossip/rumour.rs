@@ -8,10 +8,12 @@ use surefoot_game::Time;
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
+use super::trouble::Trouble;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
-use crate::status::{Condition, IdFilter, Load, StoreHealth};
+use crate::status::{Condition, Load, StoreHealth};
 
+/// Without the lists of its trouble.
 const MAX_TOLD_BYTES: usize = 112;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
@@ -22,10 +24,11 @@ pub(super) struct Rumour {
     pub latest_round: u64,
     /// When that came, moved on by the time for which this worker has not run since.
     pub heard_at: Time,
-    /// The first and the last round in which it is known to have reported the next two fields.
+    /// The first and the last round in which it is known to have reported the next three fields.
     pub reported_in: u64,
     pub round: u64,
     pub load: Load,
+    pub trouble: Trouble,
     /// The sum of the eras in its map, which rises with each of them. It is 0 while the worker
     /// cannot speak for its server's ID.
     pub era_sum: u64,
@@ -33,10 +36,13 @@ pub(super) struct Rumour {
     pub is_news: bool,
 }
 
+/// A rumour's load, trouble and sum of eras.
+pub(super) type Report = (Load, Trouble, u64);
+
 /// What a message of gossip says of one worker.
 pub(super) enum Told {
     Down { lease_quorum: u16 },
-    Up { round: u64, reported_in: u64, report: Option<(Load, u64)> },
+    Up { round: u64, reported_in: u64, report: Option<Report> },
 }
 
 impl Rumour {
@@ -48,6 +54,7 @@ impl Rumour {
             reported_in: 0,
             round: 0,
             load: Load::default(),
+            trouble: Trouble::default(),
             era_sum: 0,
             is_news: false,
         }
@@ -58,7 +65,7 @@ impl Rumour {
     }
 
     /// Begins a round of this worker's own. Mere drift is reported only every `drift_rounds`.
-    pub fn renew(&mut self, now: Time, (load, era_sum): (Load, u64), drift_rounds: u64) {
+    pub fn renew(&mut self, now: Time, (load, trouble, era_sum): Report, drift_rounds: u64) {
         self.round += 1;
         // It is always news, since a worker that has gone deaf cannot be asked.
         (self.latest_round, self.heard_at, self.is_news) = (self.round, now, true);
@@ -66,13 +73,15 @@ impl Rumour {
             true => load != self.load,
             false => !is_drift(&self.load, &load),
         };
-        if has_changed || era_sum != self.era_sum {
-            (self.reported_in, self.load, self.era_sum) = (self.round, load, era_sum);
+        if has_changed || trouble != self.trouble || era_sum != self.era_sum {
+            (self.load, self.trouble, self.era_sum) = (load, trouble, era_sum);
+            self.reported_in = self.round;
         }
     }
 
     pub fn give_up(&mut self) {
         self.load = Load { lease_quorum: self.load.lease_quorum, ..Load::default() };
+        self.trouble = Trouble::default();
         (self.round, self.reported_in) = (self.latest_round, 0);
     }
 
@@ -89,7 +98,7 @@ impl Rumour {
                     (self.latest_round, self.heard_at) = (round, now);
                 }
                 if let Some(report) = report.filter(|_| reported_in != self.reported_in) {
-                    (self.load, self.era_sum) = report;
+                    (self.load, self.trouble, self.era_sum) = report;
                     (self.reported_in, self.is_news) = (reported_in, true);
                 }
                 if reported_in == self.reported_in {
@@ -114,6 +123,7 @@ impl Rumour {
         out.put_varint((round - self.reported_in) << 1 | u64::from(has_report));
         if has_report {
             write_load(&self.load, out);
+            self.trouble.write(out);
             out.put_varint(self.era_sum);
         }
     }
@@ -149,7 +159,8 @@ pub(super) fn pack<'a>(
     // A server that has just started may have to accept the loss of a worker that is down.
     for (rumour, has_report) in rumours.filter(|(it, _)| !it.is_down() || it.load.lease_quorum > 0)
     {
-        let has_room = |message: &mut Vec<u8>| message.len() + MAX_TOLD_BYTES <= max_bytes;
+        let bytes = MAX_TOLD_BYTES + if has_report { rumour.trouble.list_bytes() } else { 0 };
+        let has_room = |message: &mut Vec<u8>| message.len() + bytes <= max_bytes;
         let mut out = messages.pop_if(has_room).unwrap_or_default();
         let last = last.replace(rumour.peer).filter(|_| !out.is_empty());
         rumour.write(last, has_report, &mut out);
@@ -171,7 +182,10 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
     }
     let flags: u64 = reader.varint()?;
     let reported_in = round.checked_sub(flags >> 1).ok_or(Rejected::Malformed)?;
-    let report = if flags & 1 != 0 { Some((read_load(reader)?, reader.varint()?)) } else { None };
+    let report = match flags & 1 {
+        1 => Some((read_load(reader)?, Trouble::read(reader)?, reader.varint()?)),
+        _ => None,
+    };
     Ok((peer, Told::Up { round, reported_in, report }))
 }
 
@@ -197,8 +211,6 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
-    out.put_varint(load.unserved.0);
-    out.put_varint(load.unheard.0);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
@@ -229,7 +241,5 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         is_patching,
         is_saving,
         has_slow_disk,
-        unserved: IdFilter(reader.varint()?),
-        unheard: IdFilter(reader.varint()?),
     })
 }

@@ -1,10 +1,12 @@
 //! What the status says of a shard, held against what one more crash would do to it.
 
-use surefoot_node::map::Peer;
-use surefoot_node::settings::Settings;
-use surefoot_node::status::{Condition, Exposure, ShardHealth};
+use std::collections::BTreeSet;
 
-use crate::cluster::{Cluster, SERVERS, ports};
+use surefoot_node::map::{self, Peer};
+use surefoot_node::settings::Settings;
+use surefoot_node::status::{Condition, Exposure, ShardHealth, ShardStatus};
+
+use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::disks::fail_disk;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::ranking::{load, replicas};
@@ -17,7 +19,7 @@ fn assert_all_say(cluster: &Cluster, health: ShardHealth, exposure: Option<Expos
     }
 }
 
-fn run_seconds(cluster: &mut Cluster, seconds: u32) {
+fn run_seconds<const N: usize>(cluster: &mut Cluster<N>, seconds: u32) {
     (0..seconds).for_each(|_| cluster.run(100));
 }
 
@@ -89,6 +91,31 @@ fn followers_that_do_not_hear_each_other_protect_nothing() {
     assert_all_say(&cluster, ShardHealth::Unprotected, Some(Exposure::FollowersApart));
     run_seconds(&mut cluster, 1);
     assert_all_say(&cluster, ShardHealth::Protected, None);
+}
+
+#[test]
+fn a_server_is_not_blamed_for_the_bad_link_of_one_whose_id_differs_by_64() {
+    let (record, settings) = (map::Cluster { shards: 24, ..record() }, Settings::default());
+    let mut cluster = Cluster::<66>::found_by([0, 1, 64, 65], record, 1, settings);
+    run_seconds(&mut cluster, 5);
+    // The replica sets stay as they are.
+    cluster.proposes_in_vain.fill(true);
+    let shards = |it: &Cluster<66>| it.servers[0].worker.as_ref().unwrap().status().shards;
+    let followers =
+        |it: &ShardStatus| BTreeSet::from_iter(it.followers.iter().map(|it| it.server.0));
+    let pairs = BTreeSet::from_iter(shards(&cluster).iter().map(followers));
+    assert!(pairs.len() > 2, "{pairs:?}");
+    for cut in pairs {
+        let [one, other] = [cut.first(), cut.last()].map(|it| ports((*it.unwrap()).into()));
+        for _ in 0..200 {
+            cluster.to_peers.retain(|it| (it.from, it.to) != (one.players, other.peers));
+            cluster.run(1);
+        }
+        let apart =
+            shards(&cluster).into_iter().filter(|it| it.exposure == Some(Exposure::FollowersApart));
+        assert_eq!(BTreeSet::from_iter(apart.map(|it| followers(&it))), [cut].into());
+        run_seconds(&mut cluster, 3);
+    }
 }
 
 #[test]
