@@ -64,7 +64,6 @@ impl<G: Playtest> Chain<G> {
         let on_the_way = |it: &&Applied| start.0 < it.0.tick && it.0.tick <= account.tick;
         let commands = listed.filter(on_the_way).copied().collect();
         let goal = (account.tick, state);
-        // Told updates come last, since they may lie in an era that this search leaves out.
         let (from, untold) = ((start.0, &start.1), Briefings::new());
         let world_updates = untold.between(game, from, goal);
         let horizon = Tick(0);
@@ -186,7 +185,8 @@ impl<G: Playtest> Search<'_, G> {
     fn ends_era_at(&mut self, tick: Tick, mut state: G::State) -> bool {
         let (goal, goal_state) = self.goal;
         let next_command = self.commands.iter().map(|it| it.0.tick).find(|it| *it > tick);
-        match next_command.map(Tick::era) {
+        let later_updates = self.world_updates.iter().filter(|it| it.0.era() > tick.era());
+        match later_updates.map(|it| it.0).chain(next_command).min().map(Tick::era) {
             Some(era) if era == tick.era() => false,
             // The player logged in during an era in between, and no reply of it arrived.
             Some(era) if era < goal.era() => self.follow((era.first_tick(), state), None, 0),

@@ -6,12 +6,13 @@ use puck::{Input, Puck, State};
 use surefoot_check::{Audit, Checker, Findings, Promise, Sent};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{FactBytes, Game, Region, TICK, Time, WorldUpdate};
+use surefoot_game::{Era, FactBytes, Game, Region, TICK, Time, WorldTime, WorldUpdate};
+use surefoot_node::admin::Player;
 use surefoot_node::outbox::ToldStep;
 use surefoot_wire::state::{Account, Downlink, Newest, Outgoing, Payload, Reply};
 use surefoot_wire::{Epoch, Key};
 
-use crate::rig::{HONEST, SESSION};
+use crate::rig::{HONEST, Rig, SESSION};
 
 const STEPS: u64 = 150;
 
@@ -119,6 +120,41 @@ fn a_state_that_the_told_updates_do_not_give_is_illegal() {
 #[test]
 fn a_leader_is_not_believed_about_a_fact_that_was_never_put() {
     assert_eq!(judge_told(&through_a_door(), Some(&[2]), |_| {}).honest_states_undecided, 1);
+}
+
+/// A login of era 1 gets no reply, and the player rests. Only a read of era 2 ever shows it.
+fn judge_unseen_era(spoil: fn(&mut State)) -> Findings {
+    const UNIX_MS: u64 = 1_800_000_000_000;
+    let (game, now) = (Arc::new(Puck::new(0)), Time(1_000_000_000));
+    let (mut audit, mut state) = (Audit::new(game.clone()), game.spawn(SESSION));
+    let mut checker = Checker::new(&mut audit, SESSION, HONEST);
+    audit.expect_restarts();
+    audit.set_date(UNIX_MS);
+    checker.client_started(&mut audit, now, 0);
+    let (tick, before) = (Era(1).first_tick() + 1, bytes_of(&state).into());
+    let update = WorldUpdate::SetTime(WorldTime::from_unix_ms(UNIX_MS));
+    game.surroundings().unwrap().apply(bytes_of_mut(&mut state), tick, &update);
+    let rest = game.filler(&state);
+    game.step(&mut state, &rest);
+    let states = Some([before, bytes_of(&state).into()]);
+    checker.step_told(&audit, now, &ToldStep { session: SESSION, tick, is_filler: true, states });
+    (0..50).for_each(|_| game.step(&mut state, &rest));
+    spoil(&mut state);
+    let player = Player {
+        tick: Era(2).first_tick(),
+        fillers: 0,
+        state: bytes_of(&state).into(),
+        ..Rig::new(HONEST).player(None)
+    };
+    checker.read_back(&mut audit, now + 100 * TICK, now + 101 * TICK, Some(&player));
+    audit.findings().clone()
+}
+
+#[test]
+fn told_updates_are_replayed_in_an_era_that_nobody_saw() {
+    let findings = judge_unseen_era(|_| {});
+    assert_eq!((findings.states_undecided, broken(findings)), (0, vec![]));
+    assert_eq!(judge_unseen_era(|state| state.position[0] += 1).honest_states_undecided, 1);
 }
 
 /// Real servers tell of none.
