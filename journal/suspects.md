@@ -21,6 +21,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | Rules in C take commands of the wrong size | [`c-commands-have-16-bytes`](bugs/c-commands-have-16-bytes.md) |
 | An empty `--cluster` names a host | [`blank-address-names-a-host`](bugs/blank-address-names-a-host.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
+| The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
+| The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
 
 ## Reproduced, and open
 

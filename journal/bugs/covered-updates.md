@@ -33,7 +33,7 @@ It ignores a step that learns a fact which was never put, or whose time falls or
 Seeds 199, 7720248, 7730328 and 7730420 pass.
 
 The first draft preferred told updates across eras too. It failed 6 of the 3,000 seeds from 8810000, in a build without forecasts, three of them as S1.
-The search for a way into a new era leaves out an era that no client saw, so it would never make an update that was told there. It now tries the stamps first, as before.
+The search for a way into a new era leaves out an era that no client saw, so it would never make an update that was told there. It now tries the stamps first, as before, and then [enters such an era](updates-in-an-unseen-era.md).
 
 The second draft judged a told time by the simulator's clock instead of the crowd's, which starts later, so it would have believed one that was a second or more ahead.
 

@@ -24,7 +24,7 @@ A report must fit a datagram, so each list has 128 bytes. That is at least 60 ID
 
 ## Tests
 
-`protection::a_server_is_not_blamed_for_the_bad_link_of_one_whose_id_differs_by_64`, and the two in `trouble.rs`.
+`protection::a_server_is_not_blamed_for_the_bad_link_of_one_whose_id_differs_by_64`, which fails if IDs are taken modulo 64, and the two in `trouble.rs`.
 
 ## Cost
 
