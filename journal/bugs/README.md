@@ -342,6 +342,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`void-gap-drops-confirmed`](void-gap-drops-confirmed.md) | Mended |
 | [`patch-drains-restarted`](patch-drains-restarted.md) | Mended |
 | [`full-relay-draws-movers`](full-relay-draws-movers.md) | Mended |
+| [`ids-taken-for-others`](ids-taken-for-others.md) | Mended |
+| [`updates-in-an-unseen-era`](updates-in-an-unseen-era.md) | Mended |
 
 ## Found before `9f52cbd2`
 
