@@ -74,7 +74,6 @@ But it dropped inputs on real servers in a milder shortage, which is the commone
 - `heavy` still fails over half of the simulator's seeds.
 - The script has not run on the first fix alone with 3,000 players, nor with `SHARE=1.1`.
 - Clients of `9f52cbd2` send as much as they did.
-- A player who hears nothing for 2.1 to 2.5 s, though its packets arrive, now gets 6 to 40 fillers, because its client backs off. A tester measured that.
 
 ## Test
 

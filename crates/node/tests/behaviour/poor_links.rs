@@ -1,5 +1,7 @@
 //! Players whose own links lose packets.
 
+use std::time::Duration;
+
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::counters::Count;
@@ -146,4 +148,40 @@ fn lost_to_a_short_burst(is_throttled: bool) -> u64 {
 fn a_short_burst_just_before_a_link_fails_costs_no_more_inputs_in_a_throttle() {
     assert_eq!(lost_to_a_short_burst(false), 0);
     assert_eq!(lost_to_a_short_burst(true), 0, "throttle-homes-drops");
+}
+
+#[test]
+fn a_new_leader_does_not_take_what_went_to_the_old_one_for_a_burst() {
+    fn bytes_sent(cluster: &mut Cluster) -> usize {
+        (0..3).for_each(|_| cluster.run(200));
+        let player = cluster.players[0].address;
+        let pass = |nth: u8| {
+            cluster.players[0].input = Some([nth, !nth, nth.wrapping_mul(3)]);
+            cluster.run(1);
+            let its_own = cluster.from_players.iter().filter(|it| it.from == player);
+            its_own.map(|it| it.bytes.len()).sum::<usize>()
+        };
+        (0..200).map(pass).skip(50).sum()
+    }
+    let mut cluster = Cluster::playing();
+    cluster.players[0].delay = Duration::from_millis(150);
+    cluster.run(200);
+    let before = bytes_sent(&mut cluster);
+    cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
+    let after = bytes_sent(&mut cluster);
+    assert!(10 * after <= 11 * before, "{after} bytes against {before}");
+}
+
+#[test]
+fn a_player_who_hears_nothing_for_as_long_as_it_can_predict_loses_no_input() {
+    for tenths in 20..=25 {
+        let mut cluster = Cluster::playing();
+        cluster.players[0].delay = Duration::from_millis(50);
+        cluster.run(200);
+        cluster.players[0].held = Some(Vec::new());
+        (0..tenths * SECOND / 10).for_each(|_| cluster.run(1));
+        cluster.players[0].held = None;
+        cluster.run(200);
+        assert_eq!(cluster.count(Count::Fillers), 0, "after {tenths} tenths of a second");
+    }
 }
