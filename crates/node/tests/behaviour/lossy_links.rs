@@ -433,7 +433,7 @@ fn a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long() {
 #[test]
 #[should_panic(expected = "shortage-without-queue")]
 fn nor_does_such_a_limit_on_what_the_servers_of_few_players_receive() {
-    for seed in 0..6 {
+    for seed in 0..60 {
         let pause = pause_behind_a_limit_by_chance(40, seed, |it| it.to);
         assert!(pause <= 2 * SECOND, "shortage-without-queue: a pause of {pause} passes");
     }
@@ -473,7 +473,7 @@ fn play_while_every_link_loses(players: u8, percent: i64) {
 #[test]
 #[should_panic(expected = "all-links-cut")]
 fn players_whose_states_are_often_logged_do_not_pause_for_long_on_such_links() {
-    for seed in 0..6 {
+    for seed in 0..60 {
         let mut cluster = four_servers_with(250);
         // Real servers have fallen back to small datagrams within a second of such a loss.
         longest_pause(&mut cluster, 2 * SECOND, |it| it.to_peers.retain(|it| it.bytes.len() < 600));
