@@ -344,6 +344,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`full-relay-draws-movers`](full-relay-draws-movers.md) | Mended |
 | [`ids-taken-for-others`](ids-taken-for-others.md) | Mended |
 | [`updates-in-an-unseen-era`](updates-in-an-unseen-era.md) | Mended |
+| [`back-off-drops-inputs`](back-off-drops-inputs.md) | Mended |
+| [`queue-multiplies-inputs`](queue-multiplies-inputs.md) | Mended |
 
 ## Found before `9f52cbd2`
 
