@@ -40,7 +40,7 @@ mod worker;
 use std::time::SystemTime;
 
 pub use admin_client::{AdminClient, AdminError, FigureSource, Metrics, ViewClient};
-pub use cli::main;
+pub use cli::{handle_signals, main};
 pub use config::Config;
 /// The global allocator for a server or a lab. It asks for huge pages, which spare a worker a walk of the
 /// page tables for each session.

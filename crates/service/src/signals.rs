@@ -6,7 +6,7 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use nix::sys::signal::{SigSet, Signal};
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 const HANDLED: [Signal; 3] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM];
 
 static IS_HANDLING: AtomicBool = AtomicBool::new(false);
-static IS_SERVICE: AtomicBool = AtomicBool::new(false);
+static EXIT_CODE: Mutex<Option<u8>> = Mutex::new(None);
 /// Counts the requests to stop. Each [`Stop`] is a receiver.
 static REQUESTS: LazyLock<watch::Sender<u32>> = LazyLock::new(|| watch::Sender::new(0));
 
@@ -38,9 +38,9 @@ pub fn exec(command: &mut Command) -> io::Error {
     SigSet::from_iter(HANDLED).thread_block().map_or_else(Into::into, |()| command.exec())
 }
 
-/// Says that this program has nothing to do before it ends, so that a stop at any moment exits with 0.
-pub fn exit_cleanly() {
-    IS_SERVICE.store(true, SeqCst);
+/// From now on, a request to stop that finds no [`Stop`] exits with this code, and not by its signal.
+pub fn exit_with(code: u8) {
+    *EXIT_CODE.lock().expect("nothing panics under this lock") = Some(code);
 }
 
 fn act_on(signal: i32) {
@@ -48,8 +48,8 @@ fn act_on(signal: i32) {
         crate::reload::reread_now();
     } else if REQUESTS.receiver_count() > 0 {
         REQUESTS.send_modify(|count| *count += 1);
-    } else if IS_SERVICE.load(SeqCst) {
-        exit(0);
+    } else if let Some(code) = EXIT_CODE.lock().ok().and_then(|it| *it) {
+        exit(code.into());
     } else {
         crate::file::discard_drafts();
         if std::process::id() != 1 {

@@ -11,7 +11,7 @@ use crate::rig::Rig;
 use crate::views::Running;
 use crate::wait_until;
 
-const STOPPED_BY_SIGTERM: i32 = 128 + 15;
+const KEEP_THE_DISKS: i32 = 4;
 
 /// A command that runs as PID 1, as in a container.
 struct Contained {
@@ -114,5 +114,5 @@ fn as_pid_1_a_server_that_waits_to_start_stops_when_told() {
     rig.kill_store();
     let server = Contained::start(&rig, &rig.serve(0));
     kill_process(server.pid, Signal::HUP).unwrap();
-    assert_eq!(server.stop(Signal::TERM), Some(STOPPED_BY_SIGTERM));
+    assert_eq!(server.stop(Signal::TERM), Some(KEEP_THE_DISKS));
 }

@@ -229,9 +229,18 @@ impl NotSaving {
 #[error("the world's facts can be neither listed nor changed")]
 struct FactsInDoubt;
 
+/// [`main`] begins with this. Call it earlier if the program has anything slow to do first.
+pub fn handle_signals() -> io::Result<()> {
+    // Until a server registers, it has neither changed its disks nor saved their players.
+    if std::env::args_os().nth(1).is_some_and(|command| command == "serve") {
+        signals::exit_with(PlayersLeftBehind::EXIT_CODE);
+    }
+    signals::handle()
+}
+
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
-    let (handled, command) = (signals::handle(), Command::parse());
+    let (handled, command) = (handle_signals(), Command::parse());
     let is_service = matches!(
         command,
         Command::Serve(_) | Command::Relay(_) | Command::View(_) | Command::Store(_)

@@ -33,7 +33,7 @@ pub struct Store {
 impl Store {
     pub fn run(self) -> Result<()> {
         // Whatever it has confirmed is on its disk, so it has nothing to do before it ends.
-        signals::exit_cleanly();
+        signals::exit_with(0);
         self.parent.watch()?;
         let _logging = start_logging(&Log { filter: self.log_filter, json: false })?;
         let secrets = Secrets::load_any(self.secrets.as_deref())?;

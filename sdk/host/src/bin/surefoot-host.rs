@@ -8,6 +8,6 @@ static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
 
 fn main() -> std::process::ExitCode {
     // A large library can take a while to load.
-    surefoot_service::signals::handle().expect("a new process can handle signals");
+    surefoot::server::handle_signals().expect("a new process can handle signals");
     host(Hosted::ByServer, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)
 }
