@@ -1,33 +1,32 @@
 # `halt-makes-gap`
 
-Open. Rules in C that never reset their events give the backend a gap whenever a step zeroes most of the state, as a halt does in a small one. No event was lost.
+Mended. Rules in C that never reset their events gave the backend a gap whenever a step zeroed most of the state, as a halt does in a small one. No event was lost.
 
-A tester, a model, found it with real processes. It takes no fault. The fix of `altered-event-overruns-table` brought it in, and names that cost only for respawns.
+A tester, a model, found it with real processes. The fix of `altered-event-overruns-table` had brought it in.
 
-## How it shows
+## How it showed
 
-The rules have one kind of event, and do not call `surefoot_emitting`. Nine words of motion are zeroed once a second. After 8 s all four events have come, with a gap of 8.
-
-Runs that showed it: 2 of 2. 0 of 1 each with `--control`, whose player only slows down, with the build before the fix, and with `9f52cbd2`.
-
-## The promise
-
-A gap reports what "is dropped, or may have gone in a loss or a restore" (W2b).
+The rules have one kind of event, and do not call `surefoot_emitting`. Nine words of motion are zeroed once a second. After 8 s all four events had come, with a gap of 8, in 2 runs of 2.
 
 ## Cause
 
-`may_have_missed` (crates/game/src/events/resets.rs) takes any call that zeroes over half of the set words for a respawn, while the worker has seen fewer than two different events.
+`may_have_missed` took any call that zeroes over half of the set words for a respawn that may have set the count back, and emitted the same again.
+
+## Fix
+
+Such a call is repeated on a copy with one more event. If that count stays, the call does not set it, and there is no gap. The trial can only take a gap away, so it invents no event.
+It is made only if the rules have borne it in [their rehearsal](../decisions/finding-events.md#rehearsing-marks).
+
+Nearness to what `spawn` gives was rejected. This halt leaves the state as near to that as a respawn does that keeps a score.
 
 ## Elsewhere
 
-By reading, rules with many kinds of event get it too, for a player whose count equals the ring's size, until a reset has been seen.
+A player whose count equals the ring's size is mended with it. Rules that crash on a higher count still get the gap: see [`unannounced-events`](unannounced-events.md).
 
-## Proposed cure
+## Tests
 
-Give that gap only if the state has come close to the one that `spawn` gives, or once a reset has been seen.
+`a_halt_that_zeroes_most_of_the_state_is_no_gap`, in `crates/game/src/events/finding.rs`, and `a_halt_makes_no_gap`, in `sdk/host/tests/tally/events.rs`.
 
-Each such halt may be a respawn that has reset the count, and no trial can tell. A stricter sign would lose more of those events in silence, so it was not changed.
+## Cost
 
-## Test
-
-[Its script](../../testing/reproductions/migrations/halt-makes-gap.py) is expected to fail.
+Each call that would have made a gap runs once more.

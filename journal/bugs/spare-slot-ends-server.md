@@ -1,33 +1,33 @@
 # `spare-slot-ends-server`
 
-Open. Sound rules in C that never reset their events, and assert that their unused slots are blank, end a server at the step after their first event. Their player is quarantined. They ran on the previous release.
+Mended. Sound rules in C that never reset their events, and asserted that their unused slots are blank, ended a server at the step after their first event. Their player was quarantined. They ran on the previous release.
 
-A tester, a model, found it with real processes. It takes no fault. The fix of `altered-event-overruns-table` brought it in. Its page tells of the copy, but the known issues name only an assertion about the last event.
+A tester, a model, found it with real processes. The fix of `altered-event-overruns-table` had brought it in.
 
-## How it shows
+## How it showed
 
-The rules do not call `surefoot_emitting`. Each step asserts that the slots from the count onwards are 0. The owner dies of SIGABRT at tick 551, and the first event was at 550.
-
-Runs that showed it: 2 of 2. 0 of 1 each with `--control`, which asserts nothing, with the build before the fix, and with `9f52cbd2`.
-
-## The promise
-
-"Each state is the game's `step` from the one before" (S5), and no server crashes unasked (O25).
+The rules do not call `surefoot_emitting`. Each step asserts that the slots from the count onwards are 0. The owner died of SIGABRT at tick 551, and the first event was at 550, in 2 runs of 2.
 
 ## Cause
 
-`ResetWatch::mark` (crates/game/src/events/resets.rs) repeats each step on a state with an event in the ring's last slot, which the rules never made.
+`ResetWatch::mark` repeated each step on a state with an event in the ring's last slot, which the rules never made. To make no such trial would bring back [`respawn-loses-events`](respawn-loses-events.md).
+
+## Fix
+
+- A server or a simulator rehearses each kind of mark in a child process before play, and uses none that has crashed there (`crates/game/src/events/marks.rs`).
+- That run is only a sample. If a trial still crashes, the watchdog names no player. It seals the disks, and the server starts afresh in the same process with no trials.
+
+[The decision](../decisions/finding-events.md#rehearsing-marks) has the options.
 
 ## Elsewhere
 
-By reading, any check of the whole state does the same, such as a checksum. It is a case of `unannounced-events`.
+A checksum of the whole state, and an assertion about the last event in rules that reset, go the same two ways.
 
-## Proposed cure
+## Tests
 
-Make that trial only after a call that looks like a respawn, rather than at every step. At the least, widen the known issue.
+`rules_that_assert_their_unused_slots_to_be_blank_are_shown_no_mark_there` and `a_mark_that_crashes_only_in_play_ends_no_server_and_quarantines_nobody`, in `sdk/host/tests/tally/events.rs`.
 
-To make no such trial would bring back [`respawn-loses-events`](respawn-loses-events.md), which is worse. [No design avoids both](../decisions/finding-events.md#marks-that-rules-can-bear), and a rarer trial would miss resets of the field alone.
+## Cost
 
-## Test
-
-[Its script](../../testing/reproductions/migrations/spare-slot-ends-server.py) is expected to fail.
+A server of rules in C with events forks four times as it starts, and each child plays for 50 ms at most. Rules that wait for a thread of their own hang in the first child, which costs a second.
+A check that the rehearsal does not reach costs each server one restart in place. Rules that bear no mark have a respawn's events found no better than on the previous release, and the server warns of that.

@@ -53,3 +53,18 @@ There is none that keeps a respawn's events. Take rules whose respawn emits what
 | **Mark with real events only, and change no event until the rules have reset** | Some respawns are missed until then. They are a gap if they zero most of the state |
 
 The mark for rules that have not reset is a copy of one of their events in the last slot, while the count has yet to reach that. A respawn by `memset` or by assignment wipes it. Rules in Rust cannot read their ring, so any mark will do.
+
+## Rehearsing marks
+
+The fourth mark crashed sound rules too (`spare-slot-ends-server`). No mark suits all rules, so each server now asks the rules that it has.
+
+| Option | Why not |
+| --- | --- |
+| A trial only after a call that looks like a respawn | It misses resets of the field alone, and still crashes at a halt |
+| Rehearse in the fingerprint's run | Clients make that run too, and cannot survive a crash. A server's thread would be held with any lock that the game had taken |
+| Learn before play whether the rules ever reset | No sample is sure to meet a respawn, and a wrong "never" loses events in silence |
+| Only restart without trials after a crash | Each server would restart once after every start |
+| **Rehearse in a forked child, and restart without trials if that was not enough** | A few forks at each start |
+
+A crash in the rehearsal is sure evidence, and its absence is not. So the two marks that find events are used unless they have crashed. The one that only rules out a gap is used only if it has passed.
+If the run meets no event, the mark is a made-up one. Rules that crash only because of that value lose a trial which they could have borne.

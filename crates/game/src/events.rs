@@ -2,6 +2,7 @@
 
 mod finding;
 mod listener;
+mod marks;
 mod resets;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use serde::{Serialize, Serializer};
 
 pub use self::finding::FoundEvents;
 pub use self::listener::EventListener;
+pub use self::marks::{Marks, Sandbox};
 pub use self::resets::ResetWatch;
 
 /// The largest event.

@@ -6,8 +6,8 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::{LazyLock, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{LazyLock, Mutex};
 
 use nix::sys::signal::{SigSet, Signal};
 use signal_hook::iterator::Signals;

@@ -31,7 +31,7 @@ impl EventsLayout {
         self,
         watch: &mut ResetWatch,
         (before, after): (&S, &S),
-        repeat: impl FnOnce(&mut S) -> bool,
+        mut repeat: impl FnMut(&mut S) -> bool,
     ) -> Option<FoundEvents> {
         let (old, new) = (bytes_of(before), bytes_of(after));
         let (had, has) = (self.count(old), self.count(new));
@@ -41,11 +41,11 @@ impl EventsLayout {
         } else if self.is_announced && (had == has || self.checkpoint(old, new, has) == has) {
             return None;
         } else {
-            let verdict = watch.was_reset(call, false, repeat);
+            let verdict = watch.was_reset(call, false, &mut repeat);
             let was_reset = verdict == Some(true);
             let first = if was_reset { self.checkpoint(old, new, has) } else { had };
             let (overwritten, kept) = self.since(first, new);
-            let is_unsure = !was_reset && watch.may_have_missed(call, verdict);
+            let is_unsure = !was_reset && watch.may_have_missed(call, verdict, repeat);
             FoundEvents { overwritten, kept: kept.map(Vec::from).collect(), is_unsure }
         };
         watch.note_events(&found.kept);
@@ -124,7 +124,7 @@ mod tests {
     use bytemuck::{Zeroable, bytes_of_mut};
 
     use super::*;
-    use crate::Events;
+    use crate::{Events, Marks};
 
     type State = Events<u8, 2>;
 
@@ -210,7 +210,7 @@ mod tests {
             is_opaque: false,
             to_json: |_| None,
         };
-        let mut watch = ResetWatch::default();
+        let mut watch = ResetWatch::with(Marks::ALL);
         Vec::from_iter(steps.iter().map(|step| {
             let before = state;
             step(&mut state);
@@ -278,6 +278,15 @@ mod tests {
             let found = inferred([0; 4], &[respawn, walk, respawn, walk]);
             assert_eq!(found[1..], [(vec![], false), (vec![], true), (vec![], false)]);
         }
+    }
+
+    #[test]
+    fn a_halt_that_zeroes_most_of_the_state_is_no_gap() {
+        let [walk, halt]: [fn(&mut Plain); 2] = [|it| it[3] += 1, |it| it[3] = 0];
+        let hit = |it: &mut Plain| write(it, 9);
+        let found = inferred([0; 4], &[hit, walk, halt, hit, walk, halt]);
+        assert!(found.iter().all(|it| !it.1));
+        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [9, 9]);
     }
 
     #[test]

@@ -10,10 +10,12 @@ use bytemuck::{Pod, bytes_of, bytes_of_mut};
 
 use super::EventsLayout;
 use super::listener::{self, EventListener};
+use super::marks::{self, Marks};
 
 /// What a game's calls have shown so far.
 #[derive(Default)]
 pub struct ResetWatch {
+    marks: Marks,
     has_seen_reset: bool,
     /// The first two events that differed.
     samples: Vec<Vec<u8>>,
@@ -34,6 +36,11 @@ struct Mark {
 }
 
 impl ResetWatch {
+    /// One whose trials use only these marks.
+    pub fn with(marks: Marks) -> ResetWatch {
+        ResetWatch { marks, ..ResetWatch::default() }
+    }
+
     pub(super) fn note_events(&mut self, events: &[Vec<u8>]) {
         for event in events {
             if self.samples.len() < 2 && !self.samples.contains(event) {
@@ -102,7 +109,7 @@ impl ResetWatch {
         let (had, slots) = (layout.count(old), layout.slots as u64);
         let last = layout.slot(had - 1);
         if layout.is_opaque {
-            return Some(Mark {
+            return self.marks.in_last_slot.then(|| Mark {
                 event: old[last.clone()].iter().map(|it| !it).collect(),
                 slot: last,
             });
@@ -114,22 +121,39 @@ impl ResetWatch {
             Some(Mark { event: events.find(|it| **it != old[slot.clone()])?.into(), slot })
         };
         // Rules that never reset the field are never shown a changed event.
-        let in_last = (self.has_seen_reset || has_sign).then(|| mark(last)).flatten();
+        let may_change = self.marks.in_last_slot && (self.has_seen_reset || has_sign);
         let has_spare_slot = has < slots || layout.is_announced && had < slots;
-        in_last.or_else(|| has_spare_slot.then(|| mark(layout.slot(slots - 1)))?)
+        let may_add = self.marks.in_spare_slot && has_spare_slot;
+        let in_last = may_change.then(|| mark(last)).flatten();
+        in_last.or_else(|| may_add.then(|| mark(layout.slot(slots - 1)))?)
     }
 
     /// Whether a call by rules that announce nothing looks like a respawn, in which no trial could
     /// have found a reset. A mark in a spare slot outlasts a reset of the count alone, and rules
     /// that have only one event never give themselves away by another.
-    pub(super) fn may_have_missed<S: Pod>(&self, call: Call<S>, verdict: Option<bool>) -> bool {
+    pub(super) fn may_have_missed<S: Pod>(
+        &self,
+        call: Call<S>,
+        verdict: Option<bool>,
+        repeat: impl FnOnce(&mut S) -> bool,
+    ) -> bool {
         let (layout, old, new) = (call.layout, bytes_of(call.before), bytes_of(call.after));
         let (had, has) = (layout.count(old), layout.count(new));
         (verdict.is_none() || self.samples.len() < 2)
             && had == has
             && (1..=layout.slots as u64).contains(&has)
             && is_mostly_zeroed(layout.bytes(), old, new)
+            && !(self.marks.one_more_event && keeps_a_higher_count(call, repeat))
     }
+}
+
+/// Such a call has not set the count, as a respawn would. The opposite proves nothing, since rules may
+/// respawn at that count.
+fn keeps_a_higher_count<S: Pod>(call: Call<S>, repeat: impl FnOnce(&mut S) -> bool) -> bool {
+    let (layout, old, mut trial) = (call.layout, bytes_of(call.before), *call.before);
+    let had = layout.count(old);
+    marks::append(layout, bytes_of_mut(&mut trial), &old[layout.slot(had - 1)]);
+    repeat(&mut trial) && layout.count(bytes_of(&trial)) == had + 1
 }
 
 fn is_mostly_zeroed(field: Range<usize>, old: &[u8], new: &[u8]) -> bool {

@@ -13,7 +13,7 @@ use super::check;
 /// What [`hold_on_crash`] stores for a call to `exit`. Every signal's number is higher.
 pub(crate) const EXITED: i32 = -1;
 
-const FATAL_SIGNALS: [libc::c_int; 7] = [
+pub(super) const FATAL_SIGNALS: [libc::c_int; 7] = [
     libc::SIGSEGV,
     libc::SIGBUS,
     libc::SIGILL,

@@ -36,6 +36,8 @@ pub const LAST_WORDS: Duration = Duration::from_millis(10);
 
 /// Tells a server that it was drained before it replaced itself. Only a restart ends a drain.
 const DRAINED_VARIABLE: &str = "SUREFOOT_DRAINED";
+/// Tells a server that a mark has crashed the rules in the run that it replaces.
+pub const UNMARKED_VARIABLE: &str = "SUREFOOT_UNMARKED";
 /// The environment variables for any program that replaces this process.
 static PASSED_ON: Mutex<BTreeMap<&str, String>> = Mutex::new(BTreeMap::new());
 
@@ -195,6 +197,8 @@ pub fn start_as(program: &Path, variables: &[(&str, String)]) {
     if program == RUNNING_PROGRAM {
         command.arg0(std::env::args_os().next().unwrap_or_default());
     }
+    // The next run may have other rules.
+    command.env_remove(UNMARKED_VARIABLE);
     command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned());
     command.envs(PASSED_ON.lock().clone());
     // The new run would inherit this thread's cores, which leave out those of the workers.

@@ -1,5 +1,6 @@
 //! What an operator's commands do with the builds of Tally, a game that is made to fail in several ways.
 
+mod events;
 mod failures;
 mod patches;
 #[path = "../../../tests/studio.rs"]

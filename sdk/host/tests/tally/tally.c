@@ -1,5 +1,6 @@
 /* Tally: a player has one number, which commands move. Commands can also plant a fault in its steps.
  * Each macro gives another build. */
+#include <assert.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -18,13 +19,19 @@
 #ifndef MIGRATES
 #define MIGRATES 1
 #endif
+#ifndef EVENTS /* Slots. Each command emits an event, and none is announced. */
+#define EVENTS 0
+#endif
 
-enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE };
+enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE, CHECKS_ITS_SLOTS };
 typedef struct {
     int32_t x, fault, steps, padding;
     SurefootClock clock;
     SurefootFactHead head;
     uint64_t fact;
+#if EVENTS
+    uint64_t event_count, events[EVENTS], speeds[9];
+#endif
 } State;
 typedef struct { int32_t dx, fault; } Command;
 
@@ -41,11 +48,21 @@ static void step(const void *world, void *state, const void *input) {
     it->clock.now += FACTS;
     it->steps += it->fault == THROWS_DICE ? getpid() % 1000 : 1;
     if (it->fault == CRASHES_IN_A_JOB && !pthread_create(&thread, NULL, job, it)) pthread_join(thread, NULL);
+#if EVENTS
+    for (int i = 0; i < 9; i++) it->speeds[i] = it->steps % 2;
+#ifndef ALWAYS_CHECKS
+    if (it->fault == CHECKS_ITS_SLOTS)
+#endif
+        for (uint64_t i = it->event_count; i < EVENTS; i++) assert(!it->events[i]);
+#endif
 }
 
 static void command(const void *world, void *state, const void *bytes) {
     ((State *)state)->x += ((const Command *)bytes)->dx;
     ((State *)state)->fault = ((const Command *)bytes)->fault;
+#if EVENTS
+    ((State *)state)->events[((State *)state)->event_count++ % EVENTS] = 1;
+#endif
 }
 
 static void position(const void *world, const void *state, int64_t *mm) {
@@ -78,6 +95,9 @@ const SurefootRules *surefoot_rules(void) {
         .migrate_command = migrate_command,
 #endif
         .has_clock = FACTS, .clock_offset = offsetof(State, clock), .fact_slots = FACTS, .fact_bytes = 8,
+#if EVENTS
+        .events_offset = offsetof(State, event_count), .event_slots = EVENTS, .event_bytes = 8,
+#endif
     };
 #ifdef SLOW_START /* The first server to switch is the last to serve. */
     if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL") && !symlink(".", "slow")) sleep(2);

@@ -21,6 +21,7 @@ pub enum Fault {
     CrashesInAJob,
     ThrowsDice,
     LoopsInARescue,
+    ChecksItsSlots,
 }
 
 pub struct World {
