@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_net::thread::{Watched, become_watchdog, sleep};
+use surefoot_net::thread::{Watched, anonymous_memory, become_watchdog, sleep};
 use surefoot_node::guard::Guard;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -14,6 +14,10 @@ const LOOP_AFTER: Duration = Duration::from_millis(40);
 pub const HUNG_AFTER: Duration = Duration::from_millis(150);
 /// A call is long if it goes on for this time after a look, and runs for half of that or sleeps.
 const SECOND_LOOK_AFTER: Duration = Duration::from_micros(500);
+/// A call that has taken this much memory is taken for a loop at once. Within [`HUNG_AFTER`] it could
+/// take gigabytes, and a server that the kernel kills for that names nobody.
+const MOST_BYTES: u64 = 128 << 20;
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 /// `Call` tells one call from every other.
 pub struct Lookout<Call> {
@@ -23,6 +27,8 @@ pub struct Lookout<Call> {
     running_anywhere: Stopwatch<Call>,
     sleeping: Stopwatch<Call>,
     slept: Duration,
+    /// As it was when this call was first found to be long.
+    memory: Option<(Call, Memory)>,
     /// What the last look took beyond its wait, so that looks stay [`LOOK_EVERY`] apart.
     overran: Duration,
 }
@@ -55,6 +61,7 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
             running_anywhere: Stopwatch::NEW,
             sleeping,
             slept: Duration::ZERO,
+            memory: None,
             overran: Duration::ZERO,
         }
     }
@@ -80,6 +87,8 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
             (self.running.observe(call, user_time), self.sleeping.observe(call, self.slept));
         let all_time = self.thread.user_and_system_time().unwrap_or_default();
         let ran_anywhere = self.running_anywhere.observe(call, all_time);
+        let long_call = call.filter(|_| matches!(finding, Finding::Long { .. }));
+        let taken = long_call.and_then(|it| self.bytes_taken_by(it)).unwrap_or(0);
         let stuck = |after| match self.thread.helpers_crash() {
             Some(how) => {
                 format!("it had not returned after {after}, and another thread has crashed: {how}")
@@ -87,6 +96,9 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
             None => format!("it had not returned after {after}"),
         };
         match call {
+            Some(call) if taken >= MOST_BYTES => {
+                Finding::Stuck(call, stuck(format!("taking {} MiB of memory", taken >> 20)))
+            }
             Some(call) if ran >= LOOP_AFTER => {
                 Finding::Stuck(call, stuck(format!("{LOOP_AFTER:?} of CPU time")))
             }
@@ -105,6 +117,17 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
         self.thread.sideline()
     }
 
+    /// See [`Watched::pause`].
+    pub fn pause(&self) -> std::io::Result<()> {
+        self.thread.pause()
+    }
+
+    fn bytes_taken_by(&mut self, call: Call) -> Option<u64> {
+        let now = Memory { bytes: anonymous_memory()?, page_faults: self.thread.page_faults()? };
+        self.memory.take_if(|it| it.0 != call);
+        Some(now.taken_since(self.memory.get_or_insert((call, now)).1))
+    }
+
     /// A thread that has only lost its core in a call neither runs nor sleeps.
     fn look_again(&mut self, goes_on: impl Fn() -> bool) -> Finding<Call> {
         let cpu_time = |it: &Self| it.thread.cpu_time().unwrap_or_default();
@@ -118,6 +141,22 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
         } else {
             Finding::Nothing
         }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Memory {
+    /// Of the whole process.
+    bytes: u64,
+    /// Of the watched thread.
+    page_faults: u64,
+}
+
+impl Memory {
+    /// What other threads take is no fault of the call's.
+    fn taken_since(self, before: Memory) -> u64 {
+        let at_most = self.page_faults.saturating_sub(before.page_faults) * HUGE_PAGE_BYTES;
+        self.bytes.saturating_sub(before.bytes).min(at_most)
     }
 }
 
@@ -144,6 +183,8 @@ impl<Call: PartialEq> Stopwatch<Call> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::channel;
+
     use super::*;
 
     /// Each look is the call that the worker was in, and its user time in milliseconds.
@@ -151,6 +192,35 @@ mod tests {
         let mut stopwatch = Stopwatch::NEW;
         let mut looks = looks.into_iter();
         looks.any(|(call, ms)| stopwatch.observe(call, Duration::from_millis(ms)) >= LOOP_AFTER)
+    }
+
+    #[test]
+    fn a_call_is_stuck_once_it_has_itself_taken_much_memory() {
+        let take = || std::hint::black_box(vec![1u8; 2 * MOST_BYTES as usize]);
+        let ((introduce, introduced), (go, may_go)) = (channel(), channel());
+        let hoarder = std::thread::spawn(move || {
+            introduce.send(Watched::this_thread().unwrap()).unwrap();
+            may_go.recv().unwrap();
+            let _hoard = take();
+            introduce.send(Watched::this_thread().unwrap()).unwrap();
+            may_go.recv().ok();
+        });
+        let mut lookout = Lookout::new(introduced.recv().unwrap(), Duration::MAX);
+        let mut why_stuck = || loop {
+            match lookout.look(|| Some(1)) {
+                Finding::Stuck(_, why) => break Some(why),
+                Finding::Long { .. } => break None,
+                _ => {}
+            }
+        };
+        assert_eq!(why_stuck(), None);
+        let _taken_by_another = take();
+        assert_eq!(why_stuck(), None);
+        go.send(()).unwrap();
+        introduced.recv().unwrap();
+        assert!(why_stuck().is_some_and(|why| why.contains("of memory")));
+        drop(go);
+        hoarder.join().unwrap();
     }
 
     #[test]

@@ -13,6 +13,9 @@ use super::check;
 /// What [`hold_on_crash`] stores for a call to `exit`. Every signal's number is higher.
 pub(crate) const EXITED: i32 = -1;
 
+/// It must end, since the thread may have been caught with a lock of the allocator's.
+const PAUSE: Duration = Duration::from_secs(5);
+
 pub(super) const FATAL_SIGNALS: [libc::c_int; 7] = [
     libc::SIGSEGV,
     libc::SIGBUS,
@@ -26,6 +29,7 @@ pub(super) const FATAL_SIGNALS: [libc::c_int; 7] = [
 // They are constant at first and have no destructors, so a signal handler may read them.
 thread_local! {
     static CRASH: Cell<Option<&'static AtomicI32>> = const { Cell::new(None) };
+    static OWN_CALLER: Cell<Option<&'static Caller>> = const { Cell::new(None) };
     pub(crate) static IS_WATCHDOG: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -50,6 +54,7 @@ pub(crate) fn add_caller(
         current_call,
         next: OnceLock::new(),
     }));
+    OWN_CALLER.set(Some(ours));
     let mut link = &CALLERS;
     while link.set(ours).is_err() {
         link = &link.wait().next;
@@ -96,6 +101,25 @@ pub(crate) fn hold_on_crash(crash: &'static AtomicI32) -> io::Result<()> {
     }
     // SAFETY: the handler takes nothing, and does not unwind.
     check(unsafe { libc::atexit(on_exit) }).map(drop)
+}
+
+/// See [`Watched::pause`](crate::thread::Watched::pause).
+pub(crate) fn pause(thread: libc::pid_t) -> io::Result<()> {
+    extern "C" fn sleep_in_call(_: libc::c_int) {
+        // Outside a call, the thread may hold a lock that its watchdog needs.
+        if OWN_CALLER.get().is_some_and(|it| (it.current_call)().is_some()) {
+            std::thread::sleep(PAUSE);
+        }
+    }
+    // SAFETY: all zeros is a valid `sigaction`, with no signal masked.
+    let mut action: libc::sigaction = unsafe { std::mem::zeroed() };
+    action.sa_sigaction = sleep_in_call as *const () as usize;
+    action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
+    // SAFETY: the handler takes a signal's number, and is async-signal-safe. `tgkill` takes no memory.
+    unsafe {
+        check(libc::sigaction(libc::SIGUSR2, &raw const action, std::ptr::null_mut()))?;
+        check(libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, libc::SIGUSR2) as _).map(drop)
+    }
 }
 
 /// From now on, a system call by which this thread would end, replace or signal a process raises
