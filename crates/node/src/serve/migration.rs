@@ -91,12 +91,16 @@ pub(super) fn of_import<G: Game>(
 type Outcome<G> = Result<Option<Migrated<G>>, Box<Incident>>;
 
 fn run<G: Game>(serving: &Serving<G>, session: &Session<G>) -> Result<Outcome<G>, Failed> {
-    let incident = serving.replica.sessions.quarantine.incidents.get(&session.id);
     // Its migration may have ended a server.
-    if session.earlier_version().is_some() && incident.is_some_and(|it| it.call == Call::Migrate) {
+    if has_failed(serving, session) {
         return Err(Failed);
     }
     Ok(session.migrated(&serving.cx.env.game, &serving.cx.env.guard))
+}
+
+pub(super) fn has_failed<G: Game>(serving: &Serving<G>, session: &Session<G>) -> bool {
+    let incident = serving.replica.sessions.quarantine.incidents.get(&session.id);
+    session.earlier_version().is_some() && incident.is_some_and(|it| it.call == Call::Migrate)
 }
 
 fn fail<G: Game>(serving: &mut Serving<G>, incident: Incident) -> Failed {

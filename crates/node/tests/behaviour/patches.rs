@@ -213,6 +213,23 @@ fn an_offline_player_and_its_pending_commands_come_from_any_version_back() {
 }
 
 #[test]
+fn a_bulk_read_learns_at_its_first_question_that_a_large_player_cannot_be_migrated() {
+    let mut cluster = Cluster::playing();
+    for key in 1..=600 {
+        cluster.ask(Request::Command { session: OFFLINE, key, bytes: [0; _] });
+        cluster.run(1);
+    }
+    cluster.run(250);
+    MIGRATION_PANICS_ON.set(Some(OFFLINE));
+    patch(&mut cluster, 2);
+    let if_small = || Request::ReadIfSmall { session: OFFLINE };
+    assert_eq!(answer(&mut cluster, if_small()), Response::Failed(Failure::TooLarge));
+    for request in [Request::Read { session: OFFLINE }, if_small()] {
+        assert_eq!(answer(&mut cluster, request), Response::Failed(Failure::Unmigrated(OFFLINE)));
+    }
+}
+
+#[test]
 fn a_failed_migration_quarantines_that_player_alone_with_its_old_state() {
     let (mut cluster, victim) = (Cluster::playing(), SessionId(0));
     MIGRATION_PANICS_ON.set(Some(victim));
