@@ -155,6 +155,8 @@ fn a_loss_of_power_while_the_world_is_closed_needs_only_resume() {
     (0..3).for_each(|server| rig.signal(server, Signal::STOP));
     (0..3).for_each(|server| rig.kill(server));
     (0..3).for_each(|server| rig.start(server));
+    let refusal = as_server(&rig, 0, NEXT, "patch --wait-s 0").unwrap_err();
+    assert!(refusal.contains("`surefoot resume`"), "{refusal}");
     wait_until("it is resumed", || {
         rig.cli(&["resume", "--yes"]).is_ok()
             && rig.admin(0).status().is_ok_and(|it| it.is_served())

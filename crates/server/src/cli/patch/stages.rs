@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqwest::StatusCode;
 use surefoot_coordinator::{ClusterRecord, Stage, Witness};
 use surefoot_game::Identity;
@@ -28,6 +28,8 @@ pub const SERVED_WITHIN: Duration = Duration::from_secs(5);
 const MAX_REPORTS: usize = 256;
 const RUN_AGAIN: &str = "the world may be closed. Run `patch` again: from this build to go on, or \
     from the old one to go back";
+const IF_STALLED: &str = "If `status` calls shards stalled, start their servers, and make room on \
+    their disks. If that is not enough, run `surefoot resume` before `patch`";
 
 /// See the flags of the same names.
 #[derive(Clone, Copy, Default)]
@@ -333,7 +335,8 @@ impl Run<'_> {
 
     fn open(&mut self) -> Result<()> {
         let patches = self.record.patches();
-        self.wait_for("served by this build", self.choices.wait, |round| round.served(patches))?;
+        self.wait_for("served by this build", self.choices.wait, |round| round.served(patches))
+            .map_err(|why| anyhow!("{why:#}\n{IF_STALLED}"))?;
         let drained = self.drain_as_planned()?;
         if self.choices.keep_closed {
             return self
