@@ -65,6 +65,10 @@ impl Holding {
         self.unplaced.extend(self.mirror.take(page));
     }
 
+    pub fn take_own(&mut self, page: Page) {
+        self.unplaced.extend(self.mirror.take_own(page));
+    }
+
     pub fn take_loan(&mut self, loan: Loan, hub: &Hub) {
         self.mirror.vouch(hub.facts.vouched.load(Relaxed));
         self.unplaced.extend(self.mirror.take_loan(loan));

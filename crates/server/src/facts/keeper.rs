@@ -304,7 +304,7 @@ impl Keeper {
         let (Append { expected, head, records, .. }, mut holding) =
             (append, self.hub.facts.holding());
         ensure!(holding.mirror().head() == expected, "the store was slow to answer");
-        holding.take_page(Page { head, records }, &self.hub);
+        holding.take_own(Page { head, records });
         Ok(true)
     }
 }

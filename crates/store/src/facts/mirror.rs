@@ -38,7 +38,7 @@ pub struct Mirror {
     extent: Extent,
     /// Every fact up to this name has been renewed since the accepted loss of this revision.
     renewed: (u64, String),
-    /// The changes up to this position may have been confirmed.
+    /// The changes up to this position may have been confirmed. Any later ones are its own server's.
     vouched: u64,
 }
 
@@ -136,9 +136,9 @@ impl Mirror {
         u64::from_str_radix(name.split(' ').next()?, 16).ok().map(Run)
     }
 
-    /// Its server has been a witness up to `position`. Whoever marked a gap there had not heard that.
+    /// Its server has been a witness up to `position`, or has found some.
     pub fn vouch(&mut self, position: u64) {
-        self.vouched = position;
+        self.vouched = self.vouched.max(position);
     }
 
     /// Whether the record marks a gap in which this mirror's log ends, with no change that may be confirmed.
@@ -194,7 +194,8 @@ impl Mirror {
     /// One that begins with another's facts.
     pub fn borrowed(Loan { records, extent, .. }: Loan) -> Mirror {
         let hold = |record: Record| (record.name.clone(), Held { record, position: None });
-        Mirror { by_name: records.into_iter().map(hold).collect(), extent, ..Mirror::default() }
+        let by_name = records.into_iter().map(hold).collect();
+        Mirror { by_name, extent, vouched: extent.position, ..Mirror::default() }
     }
 
     /// Takes a later mirror's changes, which count as lost until the store shows them too. Returns
@@ -209,6 +210,9 @@ impl Mirror {
             let old = std::mem::replace(self, Mirror::borrowed(loan));
             let gone = old.by_name.into_keys().filter(|it| !self.by_name.contains_key(it));
             return gone.chain(self.by_name.keys().cloned()).collect();
+        }
+        if loan.extent.position > self.furthest() {
+            self.vouch(loan.extent.position);
         }
         self.extent = Extent { purged: self.extent.purged.max(loan.extent.purged), ..loan.extent };
         let mut changed = Vec::new();
@@ -241,8 +245,18 @@ impl Mirror {
         (!has_unrenewed_loss(copy, self)).then_some(loan)
     }
 
-    /// Returns the names of the facts that have changed.
-    pub fn take(&mut self, Page { head, records }: Page) -> Vec<String> {
+    /// Returns the names of the facts that have changed. Anybody may have confirmed those changes.
+    pub fn take(&mut self, page: Page) -> Vec<String> {
+        let before = self.furthest();
+        let changed = self.take_own(page);
+        if self.furthest() > before {
+            self.vouch(self.furthest());
+        }
+        changed
+    }
+
+    /// [`Mirror::take`], for what its own server has just written, and has yet to find witnesses for.
+    pub fn take_own(&mut self, Page { head, records }: Page) -> Vec<String> {
         let last = std::mem::replace(&mut self.head, head);
         let may_have_missed = head.purged > last.purged.max(self.position).max(self.began_at);
         let voids_its_end = |it| gap_of(it).is_some_and(|gap| gap.1) && self.is_cut_off_by(it);

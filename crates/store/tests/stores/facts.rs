@@ -2,7 +2,7 @@
 
 use surefoot_game::Region;
 use surefoot_node::store::Failure;
-use surefoot_store::facts::{Mirror, PAGE_RECORDS, Value};
+use surefoot_store::facts::{Mirror, PAGE_RECORDS, Page, Value};
 use surefoot_store::{Client, FactsPort};
 
 use crate::database::Database;
@@ -22,7 +22,9 @@ fn change(name: &str, byte: Option<u8>) -> (String, Option<Value>) {
 
 pub fn write(mirror: &mut Mirror, port: &mut FactsPort, at_us: u64, all: &[(&str, Option<u8>)]) {
     catch_up(mirror, port);
-    port.append(mirror.append(CLUSTER, at_us, all.iter().map(|it| change(it.0, it.1)))).unwrap();
+    let append = mirror.append(CLUSTER, at_us, all.iter().map(|it| change(it.0, it.1)));
+    port.append(append.clone()).unwrap();
+    mirror.take_own(Page { head: append.head, records: append.records });
     catch_up(mirror, port);
 }
 

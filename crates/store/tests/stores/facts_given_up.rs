@@ -120,6 +120,35 @@ fn but_a_witness_does_put_back_what_may_have_been_confirmed() {
     }
 }
 
+/// Its writer may have heard no witness of what the old copy lacks.
+fn gone_on_after_a_gap() -> Copy {
+    let store = Copy::old();
+    let marker = store.mirror.gap_marker(false).unwrap();
+    store.with(6, &[(&marker, None), ("ice", Some(3))])
+}
+
+#[test]
+fn so_does_a_server_that_has_read_or_borrowed_it_and_cannot_know() {
+    for way in ["restart", "full loan", "partial loan"] {
+        let (mut later, mut mirror) =
+            (Copy::old().with(2, &[("gate", Some(2))]), Copy::old().mirror);
+        match way {
+            "restart" => mirror = fresh_mirror(&mut later.port),
+            "full loan" => _ = mirror.take_loan(later.mirror.lend()),
+            _ => _ = mirror.take_loan(later.mirror.lend_after(mirror.furthest())),
+        }
+        let mended = Copy { mirror, ..gone_on_after_a_gap() }.settled();
+        mended.must_hold(&[("bridge", 1), ("gate", 2), ("ice", 3)]);
+    }
+}
+
+#[test]
+fn and_a_merge_in_either_direction() {
+    let later = || Copy::old().with(2, &[("bridge", None), ("gate", Some(2))]);
+    gone_on_after_a_gap().merging(&later()).unwrap().must_hold(&[("gate", 2), ("ice", 3)]);
+    later().merging(&gone_on_after_a_gap()).unwrap().must_hold(&[("gate", 2), ("ice", 3)]);
+}
+
 /// The log has gone on from the old copy, and its writer has heard that nothing later was confirmed.
 fn gone_on_after_a_void_gap() -> Copy {
     let store = Copy::old();
