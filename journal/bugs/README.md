@@ -107,7 +107,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
 | [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
-| [`halt-makes-gap`](halt-makes-gap.md) | Open |
+| [`halt-makes-gap`](halt-makes-gap.md) | Mended |
 | [`wiped-world-adopted`](wiped-world-adopted.md) | Open |
 
 ### Tools that mislead
@@ -169,7 +169,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Mended |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 | [`altered-event-overruns-table`](altered-event-overruns-table.md) | Mended |
-| [`spare-slot-ends-server`](spare-slot-ends-server.md) | Open |
+| [`spare-slot-ends-server`](spare-slot-ends-server.md) | Mended |
 
 ### Hangs
 
@@ -346,6 +346,12 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`updates-in-an-unseen-era`](updates-in-an-unseen-era.md) | Mended |
 | [`back-off-drops-inputs`](back-off-drops-inputs.md) | Mended |
 | [`queue-multiplies-inputs`](queue-multiplies-inputs.md) | Mended |
+| [`early-stop-has-no-code`](early-stop-has-no-code.md) | Mended |
+| [`hoarding-step-names-nobody`](hoarding-step-names-nobody.md) | Mended |
+| [`large-failure-breaks-read`](large-failure-breaks-read.md) | Mended |
+| [`merge-skips-confirmed-facts`](merge-skips-confirmed-facts.md) | Mended |
+| [`patch-never-names-resume`](patch-never-names-resume.md) | Mended |
+| [`restarted-witness-drops-fact`](restarted-witness-drops-fact.md) | Mended |
 
 ## Found before `9f52cbd2`
 
