@@ -24,7 +24,7 @@ After a silence the client "logs in again" by itself (`docs/protocol.md`), and a
 
 A connection's first state cannot be a replay. If its tick is below the confirmed one, the client reports `ProgressLost`, drops its prediction, and starts again from that state. It is the one case in which the predicted tick falls.
 
-We did not put the lineage into the Welcome, which would change the client protocol. So if the new player has passed the old tick before the old client returns, as by play on another device, that client [adopts it and may report no loss](wiped-world-adopted.md). Clients of `9f52cbd2` still search.
+We did not put the lineage into the Welcome, which would change the client protocol. If the new player has begun on another device, the old client is [told that it was replaced](wiped-world-adopted.md). Clients of `9f52cbd2` still search.
 
 ## Test and cost
 

@@ -1,11 +1,13 @@
 //! What a player must be told, although it was not listening when that happened.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use surefoot_client::{Ending, Status};
 use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
+use surefoot_wire::join::Answer;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind};
 
 use crate::cluster::player::Player;
@@ -67,13 +69,12 @@ fn log_in_elsewhere(cluster: &mut Cluster) {
 
 /// Its player is further on there, so it would otherwise take another history for its own.
 #[test]
-#[should_panic(expected = "wiped-world-adopted")]
 fn a_client_of_a_wiped_world_ends_if_its_player_has_begun_anew_elsewhere() {
     let logged_in_after = |seconds| {
-        let mut cluster = Cluster::new(Default::default());
-        let players = std::mem::take(&mut cluster.players);
+        let mut cluster = Cluster::playing();
+        cluster.players.clear();
         run_s(&mut cluster, seconds);
-        cluster.players = players;
+        cluster.players.push(Player::new(cluster.now, 2));
         run_s(&mut cluster, 2);
         assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
         cluster
@@ -87,11 +88,7 @@ fn a_client_of_a_wiped_world_ends_if_its_player_has_begun_anew_elsewhere() {
         renew(&mut cluster, 0);
         run_s(&mut cluster, 3);
         let statuses = [0, 1].map(|it| cluster.players[it].client.status(cluster.now));
-        assert_eq!(
-            statuses,
-            [Status::Ended(Ending::Replaced), Status::Playing],
-            "wiped-world-adopted"
-        );
+        assert_eq!(statuses, [Status::Ended(Ending::Replaced), Status::Playing]);
     }
 }
 
@@ -224,6 +221,44 @@ fn a_client_whose_own_logins_went_unanswered_is_not_taken_for_replaced() {
     }
     cluster.run(200);
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+}
+
+/// It hears no Welcome until the server has closed its connection, and has challenged it anew.
+#[test]
+fn a_welcome_that_a_challenge_overtakes_does_not_make_a_client_replace_itself() {
+    let mut cluster = Cluster::playing();
+    cluster.players[0].log_in_again(cluster.now);
+    let (logins, owner) = (cluster.count(Count::Logins), ports(cluster.leader()).players);
+    let mut late = None;
+    while cluster.count(Count::Logins) < logins + 2 {
+        assert!(cluster.now < Time(0) + Duration::from_secs(60), "it makes no second connection");
+        cluster.players[0].held = Some(Vec::new());
+        cluster.run(1);
+        let player = &mut cluster.players[0];
+        for packet in player.held.take().unwrap() {
+            match Answer::open(&mut packet.clone(), &player.token.key) {
+                Ok((_, Answer::Welcome { .. })) => _ = late.get_or_insert(packet),
+                Ok(_) => player.hear(cluster.now, owner, &packet),
+                Err(_) => {}
+            }
+        }
+    }
+    cluster.players[0].hear(cluster.now, owner, &late.unwrap());
+    run_s(&mut cluster, 8);
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+}
+
+/// If the game still fails on it, it is awake to be told this time.
+#[test]
+fn a_client_that_slept_through_its_quarantine_and_release_plays_on_from_its_saved_state() {
+    for seconds in [1, LONG_S] {
+        let status = status_after_sleeping(seconds, |cluster| {
+            crate::quarantine::report(cluster, 1, 0);
+            cluster.run(50);
+            cluster.ask(Request::Release { session: SessionId(0), drop_commands: false });
+        });
+        assert_eq!(status, Status::Playing);
+    }
 }
 
 /// The first player leaves, and is in the store when every replica is lost.
