@@ -39,8 +39,12 @@ pub(super) fn kick<G: Game>(
 /// Refuses every token that the player has been given so far, and every client that has logged in.
 pub(super) fn bar_logins<G: Game>(serving: &mut Serving<G>, slot: Slot) -> Result<(), Failure> {
     let (new, old) = (unissued_at(today(serving)?), serving.session(slot).barred_before_unix_ms);
-    let unix_ms = if old.saturating_sub(new) > REPLACEABLE_LEAD_MS { new } else { new.max(old) };
-    dismiss_and_bar(serving, slot, unix_ms);
+    let is_lowered = old.saturating_sub(new) > REPLACEABLE_LEAD_MS;
+    // The clocks may be wrong now, and not then. This date counts again once it is no longer ahead.
+    if is_lowered && serving.session(slot).oldest_token_unix_ms < old {
+        serving.change(slot, Change::Supersede { unix_ms: old });
+    }
+    dismiss_and_bar(serving, slot, if is_lowered { new } else { new.max(old) });
     Ok(())
 }
 

@@ -106,6 +106,26 @@ fn after_all_clocks_fall_a_new_kick_ends_the_connection_and_frees_no_token() {
 }
 
 #[test]
+fn a_kick_while_all_clocks_are_a_day_behind_frees_no_token_once_they_are_right() {
+    let mut cluster = alone();
+    cluster.run(200);
+    let issued = cluster.unix_ms();
+    kick(&mut cluster);
+    cluster.run(200);
+    set_wall_clocks(&mut cluster, 0..SERVERS, issued - DAY_MS);
+    cluster.run(100);
+    let again = Request::Kick { session: SessionId(0), asked_unix_ms: issued - DAY_MS };
+    assert_eq!(answer(&mut cluster, again), Response::Done);
+    let today = cluster.unix_ms();
+    set_wall_clocks(&mut cluster, 0..SERVERS, today);
+    // By now the player is only in the store.
+    (0..5).for_each(|_| cluster.run(200));
+    assert_eq!(log_in_dated(&mut cluster, issued), BARRED);
+    let today = cluster.unix_ms();
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+}
+
+#[test]
 fn a_late_copy_of_a_kick_spares_a_player_who_has_come_back() {
     let mut cluster = alone();
     let late = Request::Kick { session: SessionId(0), asked_unix_ms: cluster.unix_ms() };
