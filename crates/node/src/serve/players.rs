@@ -44,7 +44,7 @@ pub(crate) struct Players {
 impl Players {
     /// The whole of `replica` must be committed.
     pub fn new<G: Game>(now: Time, replica: &Replica<G>) -> Players {
-        // The last leader had written everybody whose turn came before it took its last write.
+        // The last leader had written everybody whose turn came before its last write with room to spare.
         let stored_at = replica.sessions.stored_at.saturating_sub(LONGEST_WRITE_TICKS);
         let local = |slot| {
             let tick = replica.sessions.get(Slot(slot as u16)).map(|session| session.tick);

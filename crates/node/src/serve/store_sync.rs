@@ -171,6 +171,11 @@ impl StoreSync {
         (self.write, self.is_trial_due) = (Write::Sent(sent), false);
     }
 
+    /// Whether the write that is under way may have left out players who were due.
+    pub fn is_write_full(&self) -> bool {
+        matches!(&self.write, Write::Sent(sent) if sent.is_full)
+    }
+
     /// Takes the answer to a request, and gives what the store now has if that confirms the write.
     /// `is_awaited` if somebody waits for the next.
     pub fn finish_write(

@@ -45,7 +45,12 @@ pub struct Player {
 
 impl Player {
     pub fn new(now: Time, number: u8) -> Player {
-        let (session, key) = (SessionId(number.into()), Key([number; 16]));
+        Player::numbered(now, number.into())
+    }
+
+    pub fn numbered(now: Time, number: u16) -> Player {
+        let (session, [high, number]) = (SessionId(number.into()), number.to_be_bytes());
+        let key = Key([number; 16]);
         let claims = Claims {
             session,
             issued_unix_ms: UNIX_MS,
@@ -61,7 +66,7 @@ impl Player {
             Checker::new(&mut audit, session, Profile { honest: true, may_exist: false });
         checker.client_started(&mut audit, now, 0);
         let client = Client::new(now, &TOY, token.clone(), [0; 32]);
-        let (address, heard) = (([10, 0, 0, number], 1).into(), Vec::new());
+        let (address, heard) = (([10, high, 0, number], 1).into(), Vec::new());
         Player {
             address,
             token,
