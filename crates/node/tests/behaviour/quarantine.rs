@@ -2,11 +2,15 @@
 
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
+use surefoot_node::admin::{Request, Response};
 use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
 use surefoot_node::outbox::Outbox;
+use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::FOOTPRINTS;
+use crate::cluster::toy::{FOOTPRINTS, PANICS};
+use crate::damage::answer;
+use crate::restores::{read, restore};
 
 pub fn report<const N: usize>(cluster: &mut Cluster<N>, number: u32, player: u64) {
     let incident = Incident {
@@ -49,4 +53,23 @@ fn no_packet_makes_the_game_look_at_a_quarantined_player() {
         &mut Outbox::default(),
     );
     assert_eq!(FOOTPRINTS.get(), before);
+}
+
+#[test]
+fn a_restore_takes_from_the_list_the_inputs_that_followed_the_state_it_replaces() {
+    let mut cluster = Cluster::playing();
+    let backup = read(&mut cluster, SessionId(1)).unwrap();
+    cluster.run(50);
+    let leader = cluster.leader();
+    cluster.servers[leader].quirk = Some(&PANICS);
+    cluster.run(2);
+    cluster.servers[leader].quirk = None;
+    let inputs = |cluster: &mut Cluster| {
+        let listed = answer(cluster, Request::Quarantined { shard: ShardId(0) });
+        let Response::Incidents(all) = listed else { panic!("{listed:?}") };
+        all.iter().find(|it| it.session == backup.session).unwrap().inputs.len()
+    };
+    assert_ne!(inputs(&mut cluster), 0);
+    restore(&mut cluster, &backup);
+    assert_eq!(inputs(&mut cluster), 0);
 }

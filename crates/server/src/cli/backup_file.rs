@@ -141,9 +141,19 @@ impl Writer {
     }
 }
 
+/// A file that is checked whole, and then read again to be restored. It is opened once, so that a
+/// backup which takes its name meanwhile is not restored unchecked.
+pub struct Backup {
+    file: File,
+    /// Of all that precedes the end of each chunk, as it was first read. The file may be overwritten in place.
+    digests: Mutex<Vec<blake3::Hash>>,
+}
+
 /// Gives the players' lines in chunks, for many threads to parse. Only when it has ended without
-/// an error is the file known to be intact.
+/// an error is the file known to be intact. After that, another gives no chunk that differs.
 pub struct Reader<'a> {
+    backup: &'a Backup,
+    chunks_taken: usize,
     lines: Lines<Box<dyn BufRead + Send + 'a>>,
     /// The line that has been read ahead, since the last one is no player. `None` after the end.
     next_line: Option<String>,
@@ -155,9 +165,16 @@ pub struct Reader<'a> {
 /// Lines with their numbers.
 pub struct Chunk(Vec<(usize, String)>);
 
+impl Backup {
+    pub fn open(path: &Path) -> Result<Backup> {
+        Ok(Backup { file: File::open(path)?, digests: Mutex::default() })
+    }
+}
+
 impl Reader<'_> {
-    /// Reads `file` from its start, as far as its header.
-    pub fn open(mut file: &File) -> Result<(World, Reader<'_>)> {
+    /// Reads `backup` from its start, as far as its header.
+    pub fn open(backup: &Backup) -> Result<(World, Reader<'_>)> {
+        let mut file = &backup.file;
         file.rewind().context("it is read twice, so it cannot be a pipe")?;
         let mut bytes = BufReader::with_capacity(CHUNK_BYTES, file);
         let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
@@ -170,7 +187,8 @@ impl Reader<'_> {
         let mut lines = text.lines();
         let next_line = Some(lines.next().context("it is empty")?.with_context(|| damaged(1))?);
         let hasher = BufWriter::with_capacity(256 << 10, blake3::Hasher::new());
-        let mut reader = Reader { lines, next_line, lines_taken: 0, hasher };
+        let mut reader =
+            Reader { backup, chunks_taken: 0, lines, next_line, lines_taken: 0, hasher };
         match reader.take_line()?.map(|text| parse(1, &text)).transpose()? {
             Some(Line::SurefootBackup { world, .. }) => Ok((world, reader)),
             _ => bail!("it has no header"),
@@ -204,7 +222,19 @@ impl Reader<'_> {
             bytes += text.len();
             lines.push((self.lines_taken, text));
         }
+        self.check_unchanged()?;
         Ok((!lines.is_empty()).then_some(Chunk(lines)))
+    }
+
+    fn check_unchanged(&mut self) -> Result<()> {
+        self.hasher.flush()?;
+        let (digest, mut digests) = (self.hasher.get_ref().finalize(), self.backup.digests.lock());
+        match digests.get(self.chunks_taken) {
+            Some(first) => ensure!(*first == digest, "it has been changed since it was checked"),
+            None => digests.push(digest),
+        }
+        self.chunks_taken += 1;
+        Ok(())
     }
 }
 
@@ -212,7 +242,9 @@ impl Iterator for Reader<'_> {
     type Item = Result<Chunk>;
 
     fn next(&mut self) -> Option<Result<Chunk>> {
-        self.take_chunk().transpose()
+        // Nothing that follows an error can be checked.
+        self.next_line.as_ref()?;
+        self.take_chunk().inspect_err(|_| self.next_line = None).transpose()
     }
 }
 
@@ -236,4 +268,37 @@ fn parse(number: usize, text: &str) -> Result<Line> {
 
 fn damaged(line: usize) -> String {
     format!("line {line} is damaged, or this is no backup")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file_of(count: usize, mark: &str) -> String {
+        let world = r#"{"game":"g","version":1,"seed":0}"#;
+        let header = format!(r#"{{"surefoot_backup":{{"world":{world},"taken_unix_ms":0}}}}"#);
+        let line =
+            |number| if number < CHUNK_LINES { "same\n".into() } else { format!("{mark}\n") };
+        let text = format!("{header}\n{}", String::from_iter((0..count).map(line)));
+        let end = Line::End { blake3: blake3::hash(text.as_bytes()).to_string() };
+        text + &serde_json::to_string(&end).unwrap()
+    }
+
+    #[test]
+    fn a_backup_that_is_overwritten_after_its_check_gives_no_line_that_was_not_checked() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let checked = file_of(2 * CHUNK_LINES, "old");
+        for (count, mark) in [(2, "new"), (1, "old"), (3, "old")] {
+            std::fs::write(&path, &checked).unwrap();
+            let backup = Backup::open(path.path()).unwrap();
+            let read = || Vec::from_iter(Reader::open(&backup).unwrap().1);
+            assert!(read().iter().chain(&read()).all(Result::is_ok));
+
+            std::fs::write(&path, file_of(count * CHUNK_LINES, mark)).unwrap();
+            let chunks = read();
+            let lines = Vec::from_iter(chunks.iter().flatten().flat_map(|it| &it.0));
+            assert!(lines.len() <= 2 * CHUNK_LINES && lines.iter().all(|it| it.1 != "new"));
+            assert!(chunks.last().unwrap().is_err(), "{count} chunks");
+        }
+    }
 }

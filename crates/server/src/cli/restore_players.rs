@@ -2,12 +2,11 @@
 //! patch has seen only the states of its own time.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 
 use anyhow::{Context, Result, ensure};
 use surefoot_game::SessionId;
 
-use super::backup_file::Reader;
+use super::backup_file::{Backup, Reader};
 use super::say;
 use crate::AdminClient;
 use crate::api::{ClusterStatus, MAX_BULK};
@@ -17,7 +16,7 @@ use crate::api::{ClusterStatus, MAX_BULK};
 pub fn try_all(
     client: &AdminClient,
     status: &ClusterStatus,
-    file: &File,
+    file: &Backup,
     accepts: bool,
 ) -> Result<BTreeSet<SessionId>> {
     let ((world, chunks), mut unfit) = (Reader::open(file)?, BTreeSet::new());
