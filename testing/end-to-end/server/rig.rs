@@ -135,21 +135,26 @@ impl Rig {
 
     /// Starts the store, with its file in the directory `store`.
     pub fn start_store(&mut self) {
-        self.store = Some(self.spawn_store("store", store_address()));
+        self.store = Some(self.spawn_store(surefoot(), "store", store_address()));
+    }
+
+    pub fn start_store_with_its_clock_off_by(&mut self, offset: &str) {
+        let mut command = surefoot();
+        with_clock_off_by(&mut command, offset);
+        self.store = Some(self.spawn_store(command, "store", store_address()));
     }
 
     /// Serves the copy of the store that is in the directory `data`, while `work` runs with its URL.
     pub fn with_other_store<T>(&self, data: &str, work: impl FnOnce(&str) -> T) -> T {
         let address = SocketAddr::new(store_address().ip(), 27_801);
-        let mut store = self.spawn_store(data, address);
+        let mut store = self.spawn_store(surefoot(), data, address);
         wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
         let outcome = work(&StoreConfig::embedded(address).url);
         store.kill().and_then(|()| store.wait()).unwrap();
         outcome
     }
 
-    fn spawn_store(&self, data: &str, address: SocketAddr) -> Child {
-        let mut command = surefoot();
+    fn spawn_store(&self, mut command: Command, data: &str, address: SocketAddr) -> Child {
         command.args(["store", "--stop-with-parent", "--secrets=secrets.toml", "--data", data]);
         command.arg(format!("--bind={address}")).current_dir(self.dir.path());
         let log = OpenOptions::new().create(true).append(true).open(self.file("store.log"));

@@ -97,6 +97,39 @@ fn a_machine_whose_clock_is_wrong_adopts_no_store() {
     rig.cli(&words).unwrap();
 }
 
+/// The store's clock and that of `adopt-store` are both off. Returns the era in which a player then
+/// plays, on servers whose clocks are right.
+fn era_after_an_adoption_by_clocks_off_by(offset: &str) -> Era {
+    let mut rig = Rig::started(2);
+    rig.stop_all();
+    rig.kill_store();
+    rig.start_store_with_its_clock_off_by(offset);
+    let disks = rig.configs.iter().map(|it| it.data.clone());
+    disks.chain([rig.file("coordinator")]).for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    let words = ["adopt-store", "--config=server-0.toml", "--absent-are-stopped", "--yes"];
+    wait_until("it is adopted", || {
+        run(with_clock_off_by(&mut rig.command(&words), offset)).is_ok()
+    });
+    rig.start_all();
+    let admin = rig.admin(0);
+    let _alice = Player::playing(&admin, ALICE);
+    admin.player(ALICE).unwrap().unwrap().tick.era()
+}
+
+#[test]
+fn after_an_adoption_by_clocks_that_are_behind_the_servers_name_an_era_by_their_own() {
+    let began = unix_ms();
+    assert!(!era_after_an_adoption_by_clocks_off_by("-1d").began_before(began));
+}
+
+/// Later eras then count on from it, so a site that is put back uses them again.
+#[test]
+#[should_panic(expected = "adopted-ahead")]
+fn after_an_adoption_by_clocks_that_are_ahead_eras_follow_the_calendar() {
+    let era = era_after_an_adoption_by_clocks_off_by("+1d");
+    assert!(era.began_before(unix_ms() + 60_000), "adopted-ahead");
+}
+
 #[test]
 fn the_status_says_when_there_is_no_date() {
     let mut rig = Rig::new(2);
