@@ -18,7 +18,7 @@ Noting no overflow in the log was rejected: a later restore needs to know of it.
 
 ## What is left
 
-After a loss or a restore, commands from before it can still be `unknown` for such a player. That is [`unknown-after-a-loss`](unknown-after-a-loss.md).
+After a loss or a restore, commands from before it could still be `unknown` for such a player. That is [`unknown-after-restarts`](unknown-after-restarts.md).
 
 ## Tests
 

@@ -106,7 +106,7 @@ Ordering by term first and version second would be wrong: a later leader may rew
 Reading each stale player before writing it would have spared the column, but needs a second way through eviction.
 
 **A tombstone keeps its keys.** A command that timed out at a frozen server was repeated at another, and the player was then deleted. When the first server woke, it passed the command on, and the player was back.
-Now the keys outlive the deletion, and pending commands count as applied to the state that was erased. Listing them as lost would invite the backend to send them again.
+Now the keys outlive the deletion, and pending commands count as applied to the state that was erased. Listing them as lost would invite the backend to send them again. [They have since got a list of their own](../bugs/deletion-calls-pending-applied.md).
 A late deletion did the reverse, and erased a player who had started anew. So a deletion has a key too, and leaves a tombstone even of somebody who has never played. The key is required, or "every request is safe to repeat" would have an exception.
 
 ## What remains

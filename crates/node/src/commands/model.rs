@@ -9,7 +9,7 @@ use surefoot_wire::codec::Reader;
 
 use super::{
     CommandLog, Lineage, MAX_FINGERPRINTS, MAX_KEPT_KEYS, Outcome, RECENT_TICKS,
-    REMEMBERED_COMMANDS, Receipt,
+    REMEMBERED_COMMANDS, Receipt, Vouched,
 };
 
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ struct Player {
     tick: Tick,
     log: CommandLog,
     state: Vec<u128>,
+    /// Those that were pending at a deletion.
+    erased: BTreeSet<u128>,
 }
 
 #[derive(Default)]
@@ -25,6 +27,7 @@ struct World {
     player: Player,
     cluster_id: u64,
     last_era: Era,
+    last_loss: Era,
     /// Each is a backup, a dump of the store, and a replica that could be salvaged.
     copies: Vec<Player>,
     /// The backend's record.
@@ -36,6 +39,7 @@ struct World {
     burst: usize,
     /// The backend follows the older guide.
     keeps_only_latest: bool,
+    restarts_often: bool,
 }
 
 impl World {
@@ -45,6 +49,9 @@ impl World {
     }
 
     fn act(&mut self) {
+        if self.restarts_often && self.below(3) == 0 {
+            self.restart();
+        }
         match self.below(16) {
             0..=2 => self.send_new(1),
             3 => self.send_new(self.burst),
@@ -62,7 +69,7 @@ impl World {
             11 => self.go_back(),
             12 | 13 => self.send_lost_again(),
             _ => match self.below(5) {
-                0 => self.begin_era(),
+                0 => self.restart(),
                 1 => self.player.log.drop_pending(self.player.tick),
                 2 => self.delete(),
                 3 => self.salvage_deposed_leader(),
@@ -87,8 +94,10 @@ impl World {
             log.push(key, [0; _], tick.era());
         }
         let receipts = self.receipts.entry(key).or_default();
-        receipts.retain(|_| !self.keeps_only_latest);
         receipts.extend(log.receipt(key, *tick));
+        if self.keeps_only_latest {
+            *receipts = Vec::from_iter(receipts.iter().copied().max_by_key(|(it, _)| it.tick));
+        }
     }
 
     /// It also repeats some that are pending, as after a timeout.
@@ -101,7 +110,7 @@ impl World {
     }
 
     fn play(&mut self, steps: u64) {
-        let Player { tick, log, state } = &mut self.player;
+        let Player { tick, log, state, .. } = &mut self.player;
         if !log.pending.is_empty() {
             state.extend(log.pending.iter().map(|(key, _)| *key));
             self.shown.extend(log.pending.iter().map(|(key, _)| (*tick + 1, *key)));
@@ -110,17 +119,33 @@ impl World {
         *tick = *tick + steps;
     }
 
-    /// A deleted player's commands count as applied.
+    /// What was applied before it stays so.
     fn delete(&mut self) {
-        self.send_new(1);
-        self.play(1);
-        let Player { tick, log, .. } = &mut self.player;
+        let Player { tick, log, erased, .. } = &mut self.player;
+        if log.lacks_lineage() {
+            log.lineage = Lineage::of(self.cluster_id);
+        }
+        self.next_key += 1;
+        erased.extend(log.pending.iter().map(|(key, _)| key));
+        log.note_deletion(self.next_key, *tick);
+        *tick = *tick + 1;
         assert!(log.restored(*tick, log) == *log, "starting anew changes no command's fate");
     }
 
+    fn restart(&mut self) {
+        self.player.log.leave_whole_era(self.player.tick);
+        self.enter_next_era();
+    }
+
+    /// After a loss, or for a restore.
     fn begin_era(&mut self) {
-        self.last_era = self.last_era.next(0).unwrap();
         self.player.log.leave_era(self.player.tick);
+        self.enter_next_era();
+        self.last_loss = self.last_era;
+    }
+
+    fn enter_next_era(&mut self) {
+        self.last_era = self.last_era.next(0).unwrap();
         self.player.log.move_salvaged(self.player.tick, self.last_era);
         self.player.tick = self.last_era.first_tick();
         self.show();
@@ -159,8 +184,9 @@ impl World {
         self.begin_era();
         let is_sent_meanwhile = self.below(3) == 0;
         is_sent_meanwhile.then(|| self.send_lost_again());
-        let Player { tick, log, state } = &mut self.player;
+        let Player { tick, log, state, erased } = &mut self.player;
         (*log, *state, *tick) = (log.restored(*tick, &backup.log), backup.state, *tick + 1);
+        *erased = backup.erased;
         let again = log.restored(*tick, &backup.log);
         assert!(again.pending == log.pending && again.lost == log.lost, "a repeat changes nothing");
         self.show();
@@ -168,10 +194,11 @@ impl World {
 
     fn outcomes(&self) -> Vec<(u128, Outcome)> {
         let outcomes = self.player.log.outcomes();
+        let vouched = Vouched { all_receipts: !self.keeps_only_latest, one_history: true };
         let judge = |(&key, receipts): (_, &Vec<_>)| {
-            let each = receipts.iter().map(|&(it, lineage)| match self.keeps_only_latest {
-                true => outcomes.of(key, it, Some(lineage)),
-                false => outcomes.by_one_of_all(key, it, Some(lineage)),
+            let each = receipts.iter().map(|&(it, lineage)| {
+                let outcome = outcomes.answer(key, it, Some(lineage), vouched);
+                outcomes.settle(outcome, (key, it, Some(lineage)), self.last_loss)
             });
             (key, each.min().unwrap())
         };
@@ -190,7 +217,9 @@ impl World {
                 (Outcome::Applied, (1, 0))
                 | (Outcome::Pending, (0, 1))
                 | (Outcome::Lost, (0, 0)) => {}
-                (Outcome::Unknown, (0 | 1, 0)) if log.nameless() > 0 => unknown += 1,
+                (Outcome::Unknown, (0 | 1, 0)) if log.nameless() + log.last_unlisted_erased > 0 => {
+                    unknown += 1
+                }
                 (_, times) => {
                     return Err(format!("{key} is {outcome:?}; taken, waiting: {times:?}"));
                 }
@@ -276,6 +305,14 @@ fn no_answer_is_false_once_the_lists_of_keys_are_full() {
 }
 
 #[test]
+fn no_answer_is_false_once_restarts_have_filled_the_list_of_carried_keys() {
+    for seed in 0..6 {
+        let world = World::new(seed, MAX_KEPT_KEYS * 2 / 3, seed % 2 == 0);
+        World { restarts_often: true, ..world }.run(60);
+    }
+}
+
+#[test]
 fn no_answer_is_false_after_a_restore_has_joined_two_histories_without_a_lineage() {
     for seed in 0..400 {
         let mut world = World::new(seed, REMEMBERED_COMMANDS, seed % 2 == 0);
@@ -307,7 +344,7 @@ fn a_command_that_two_imports_in_one_era_have_dropped_is_not_called_applied() {
     world.send(world.next_key);
     for mut backup in [foreign, own] {
         backup.log.leave_era(backup.tick);
-        let Player { tick, log, state } = &mut world.player;
+        let Player { tick, log, state, .. } = &mut world.player;
         assert!(!log.has_other_history(*tick, tick.era(), &backup.log));
         (*log, *state, *tick) = (log.restored(*tick, &backup.log), backup.state, *tick + 1);
     }

@@ -15,7 +15,7 @@ pub enum Outcome {
     Pending,
     /// It is applied or lost, and the log would be the same in either case.
     Unknown,
-    /// The state does not reflect it, and will not unless it is sent again.
+    /// The state does not reflect it, and will not unless it is sent again. After a deletion, it never will.
     Lost,
 }
 
@@ -32,7 +32,9 @@ pub struct Vouched {
 pub struct Outcomes<'a> {
     log: &'a CommandLog,
     by_key: BTreeMap<u128, Outcome>,
-    fingerprints: BTreeSet<u64>,
+    /// With the numbers of their commands.
+    fingerprints: BTreeMap<u64, u64>,
+    erased: BTreeSet<u128>,
     /// The eras in which a command is known not to be where its receipt said.
     displaced: BTreeMap<(u128, Era), Vec<Lineage>>,
 }
@@ -43,7 +45,8 @@ impl CommandLog {
         // Each list overrides those before it.
         let mut by_key = BTreeMap::from_iter(self.kept_keys().map(|it| (it, Outcome::Applied)));
         by_key.extend(self.lost.iter().map(|(key, _)| (*key, Outcome::Lost)));
-        by_key.extend(self.applied.iter().map(|(key, _)| (*key, Outcome::Applied)));
+        let numbered = self.applied.iter().chain(&self.erased);
+        by_key.extend(numbered.map(|(key, _)| (*key, Outcome::Applied)));
         by_key.extend(self.pending.iter().map(|(key, _)| (*key, Outcome::Pending)));
         let mut displaced = BTreeMap::<_, Vec<_>>::new();
         for &(key, (receipt, lineage)) in &self.earlier {
@@ -53,13 +56,14 @@ impl CommandLog {
         for &(key, receipt) in &self.lost {
             displaced.entry((key, receipt.tick.era())).or_insert_with(|| vec![self.lineage]);
         }
-        let fingerprints = self.fingerprints.iter().copied().collect();
-        Outcomes { log: self, by_key, fingerprints, displaced }
+        let fingerprints = self.fingerprints.iter().copied().zip(self.nameless() + 1..).collect();
+        let erased = self.erased.iter().map(|(key, _)| *key).collect();
+        Outcomes { log: self, by_key, fingerprints, erased, displaced }
     }
 }
 
 impl Outcomes<'_> {
-    /// What a backend is told. A receipt with no lineage may be any cluster's, so its place alone
+    /// What a backend is told. Only this tells an erased command from an applied one. A receipt with no lineage may be any cluster's, so its place alone
     /// shows nothing: another history's command may have had the same.
     pub fn answer(
         &self,
@@ -71,9 +75,22 @@ impl Outcomes<'_> {
         let judge = if vouched.all_receipts { Outcomes::by_one_of_all } else { Outcomes::of };
         let is_ours = vouched.one_history || lineage.is_some_and(|it| it != Lineage::default());
         match judge(self, key, receipt, lineage) {
+            Outcome::Applied if self.erased.contains(&key) => Outcome::Lost,
             Outcome::Applied if !is_ours && self.by_name(key).is_none() => Outcome::Unknown,
+            Outcome::Applied if self.may_be_erased(key, receipt, lineage) => Outcome::Unknown,
             outcome => outcome,
         }
+    }
+
+    /// Whether a command that has a number may be one that `erased` has let go.
+    fn may_be_erased(&self, key: u128, receipt: Receipt, lineage: Option<Lineage>) -> bool {
+        let number = || {
+            let listed = self.log.applied.receipt_of(key).map(|it| it.number);
+            let is_placed = || self.by_place(key, receipt, lineage) == Outcome::Applied;
+            let named = listed.or_else(|| self.fingerprints.get(&fingerprint(key)).copied());
+            named.or_else(|| is_placed().then_some(receipt.number))
+        };
+        self.log.last_unlisted_erased > 0 && number() <= Some(self.log.last_unlisted_erased)
     }
 
     /// Settles an `outcome` that is unknown only because a list has overflowed. If the shard's `last_loss`
@@ -89,6 +106,7 @@ impl Outcomes<'_> {
             && (last_loss == Era(0) || last_loss < receipt.tick.era())
             && lineage.is_some_and(|it| it != Lineage::default() && it == self.log.lineage)
             && self.log.lost.len() + self.log.resent.len() < MAX_KEPT_KEYS
+            && self.log.last_unlisted_erased == 0
             && !self.by_key.contains_key(&key);
         if is_applied { Outcome::Applied } else { outcome }
     }
@@ -118,7 +136,7 @@ impl Outcomes<'_> {
     /// `None` unless the key or its fingerprint shows that the command is applied or pending.
     pub(super) fn by_name(&self, key: u128) -> Option<Outcome> {
         let listed = self.by_key.get(&key).copied().filter(|it| *it != Outcome::Lost);
-        listed.or(self.fingerprints.contains(&fingerprint(key)).then_some(Outcome::Applied))
+        listed.or(self.fingerprints.contains_key(&fingerprint(key)).then_some(Outcome::Applied))
     }
 
     /// The lineages of the command's receipts of this era that no longer say where it is.
@@ -136,12 +154,7 @@ impl Outcomes<'_> {
         let (log, era) = (self.log, receipt.tick.era());
         let is_meant = |it: &_| lineage.is_none_or(|ours| ours == *it);
         let is_displaced = self.displaced_in(key, era).iter().any(is_meant);
-        // A loss cuts off only the end of an era's history, so all before a survivor has survived.
-        let precedes = |last: Receipt| receipt.tick <= last.tick && receipt.number <= last.number;
-        if !is_meant(&log.lineage)
-            || is_displaced
-            || !log.last_forgotten_in(era).is_some_and(precedes)
-        {
+        if !is_meant(&log.lineage) || is_displaced || !log.has_passed(receipt) {
             return Outcome::Lost;
         }
         match log.fingerprint_of(receipt.number) {

@@ -95,8 +95,9 @@ impl CommandLog {
         // The later receipts of those whose fate is unknown must not pass for lost.
         let common = if unknown.is_empty() { ours.count_in_common(backup) } else { 0 };
         ours.hand_on_shared(&mut log, common, tick.era());
+        let placed = log.make_room_in_carried();
         log.trim(tick.era());
-        log.dispute_what_is_gone_of(backup, tick.era());
+        log.dispute_what_is_gone_of(backup, &placed, tick.era());
         log
     }
 
@@ -119,7 +120,10 @@ impl CommandLog {
         theirs.extend(backup.applied.iter().copied());
 
         let applied = BTreeMap::from_iter(self.applied.iter().copied());
-        let lost = self.lost.iter().map(|(key, _)| key);
+        let unlisted = self.applied.iter().filter(|it| it.1.number <= self.last_unlisted_erased);
+        let erased = self.erased.iter().chain(unlisted);
+        let erased = Vec::from_iter(erased.map(|&(key, receipt)| (key, (receipt, self.lineage))));
+        let lost = self.lost.iter().map(|(key, _)| key).chain(erased.iter().map(|(key, _)| key));
         let absent = BTreeSet::from_iter(lost.chain(self.pending.iter().map(|(key, _)| key)));
         let truer = |(key, latest): (u128, Receipt)| {
             let Receipt { number, .. } = *theirs.get(&key).filter(|it| it.tick < latest.tick)?;
@@ -127,7 +131,7 @@ impl CommandLog {
             let own = applied.get(&key).copied().filter(|it| it.tick > latest.tick);
             Some((key, imported.or(own)?))
         };
-        latest_by_key(self.earlier.iter()).into_iter().filter_map(truer).collect()
+        latest_by_key(self.earlier.iter().chain(&erased)).into_iter().filter_map(truer).collect()
     }
 
     /// The keys of our commands that another log reflects by their places, the numbers of those
@@ -160,10 +164,11 @@ impl CommandLog {
     }
 
     /// A key that has left the backup's `lost` may be in no list now, so that `trim` overlooks it.
-    fn dispute_what_is_gone_of(&mut self, backup: &CommandLog, era: Era) {
+    /// Those that are `placed` have gone only because their places are their own.
+    fn dispute_what_is_gone_of(&mut self, backup: &CommandLog, placed: &BTreeSet<u128>, era: Era) {
         let kept = BTreeSet::from_iter(self.earlier.iter().map(|(key, (it, _))| (*key, it.tick)));
         let gone = backup.earlier.iter().filter(|(key, (it, _))| !kept.contains(&(*key, it.tick)));
-        self.dispute(gone.copied().collect(), era);
+        self.dispute(gone.filter(|(key, _)| !placed.contains(key)).copied().collect(), era);
     }
 
     /// Tells `log`, which replaces this one in `era`, what the eras that this history knows had of

@@ -1,5 +1,7 @@
 //! Single cases of a command's fate. `model` draws the rest.
 
+use surefoot_wire::codec::Reader;
+
 use super::*;
 
 fn log(applied: impl IntoIterator<Item = u128>, pending: &[u128]) -> CommandLog {
@@ -215,7 +217,7 @@ fn a_dropped_command_that_was_sent_again_keeps_the_receipt_at_which_it_was_appli
 }
 
 /// Three eras each begin with 2,100 pending, and all are applied. Returns how many are not called so.
-fn unknown_after(last_loss: Era) -> usize {
+fn unknown_after(last_loss: Era, leave: fn(&mut CommandLog, Tick)) -> usize {
     let (mut log, mut tick) =
         (CommandLog { lineage: Lineage(7), ..CommandLog::default() }, Tick(0));
     let mut confirmed = Vec::new();
@@ -227,7 +229,7 @@ fn unknown_after(last_loss: Era) -> usize {
     };
     for era in [1, 2, 3].map(Era) {
         send(&mut log, tick, 2_100);
-        log.leave_era(tick);
+        leave(&mut log, tick);
         log.note_applied(era.first_tick() + 1);
         tick = era.first_tick() + 7_000;
         send(&mut log, tick, 600);
@@ -243,11 +245,39 @@ fn unknown_after(last_loss: Era) -> usize {
 
 #[test]
 fn with_no_loss_commands_are_applied_however_many_were_pending_at_new_eras() {
-    assert_eq!(unknown_after(Era(0)), 0);
+    // An earlier build left every era in the first way.
+    for leave in [CommandLog::leave_era, CommandLog::leave_whole_era] {
+        assert_eq!(unknown_after(Era(0), leave), 0);
+    }
+}
+
+#[test]
+fn after_a_loss_commands_that_were_pending_at_several_restarts_are_known() {
+    assert_eq!(unknown_after(Era(4), CommandLog::leave_whole_era), 0);
 }
 
 #[test]
 #[should_panic(expected = "unknown-after-a-loss")]
-fn after_a_loss_commands_that_were_pending_at_several_new_eras_are_known() {
-    assert_eq!(unknown_after(Era(4)), 0, "unknown-after-a-loss");
+fn commands_that_were_pending_at_several_losses_are_known() {
+    assert_eq!(unknown_after(Era(4), CommandLog::leave_era), 0, "unknown-after-a-loss");
+}
+
+#[test]
+fn a_salvaged_command_that_was_sent_again_takes_no_other_receipt_into_the_next_era() {
+    let (mut log, start) = (log([1], &[]), Era(1).first_tick());
+    log.carry_recent(Tick(10));
+    log.leave_era(Tick(10));
+    log.move_salvaged(Tick(10), Era(1));
+    log = log.restored(start, &CommandLog::default());
+    [1, 2].into_iter().for_each(|key| log.push(key, [0; _], Era(1)));
+    log.note_applied(start + 5);
+    let receipt = log.listed_receipt(2, start).unwrap();
+
+    log.leave_era(start + 20);
+    log.move_salvaged(start + 20, Era(2));
+    for (minutes, keys) in [(1, 1_000..2_000), (3, 2_000..2_001)] {
+        keys.for_each(|key| log.push(key, [0; _], Era(2)));
+        log.note_applied(Era(2).first_tick() + minutes * RECENT_TICKS);
+    }
+    assert_eq!(log.outcomes().by_one_of_all(2, receipt, None), Outcome::Applied);
 }

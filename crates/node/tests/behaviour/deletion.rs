@@ -3,10 +3,13 @@
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Player, Request, Response};
+use surefoot_node::commands::{Outcome, Vouched};
 use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
 use crate::damage::answer;
+use crate::missed_news::renew;
+use crate::restores::{restore, send, visit};
 use crate::store::{OFFLINE, command, commands, depose_with_two_commands, salvage};
 
 fn players(cluster: &mut Cluster, request: Request) -> Vec<Player> {
@@ -51,6 +54,51 @@ fn a_late_copy_of_a_command_neither_brings_a_deleted_player_back_nor_reaches_its
     command(&mut cluster, 2);
     assert_eq!(answer(&mut cluster, request), receipt);
     assert_eq!(commands(&mut cluster), Some(1));
+}
+
+#[test]
+fn a_command_that_was_pending_at_a_deletion_is_lost_for_good_and_an_earlier_one_is_applied() {
+    let mut cluster = Cluster::playing();
+    let applied = send(&mut cluster, 1);
+    visit(&mut cluster, |_| {});
+    let pending = send(&mut cluster, 2);
+    delete(&mut cluster, OFFLINE);
+    let check = |cluster: &mut Cluster| {
+        let Response::Commands(log, _) = answer(cluster, Request::Commands { session: OFFLINE })
+        else {
+            panic!("its commands cannot be read")
+        };
+        let told = [applied, pending].map(|(key, receipt, lineage)| {
+            log.outcomes().answer(key, receipt, Some(lineage), Vouched::default())
+        });
+        assert_eq!(told, [Outcome::Applied, Outcome::Lost]);
+        assert_eq!(send(cluster, 2), pending, "a repeat does nothing");
+    };
+    check(&mut cluster);
+    cluster.run(250);
+    check(&mut cluster);
+    assert_eq!(players(&mut cluster, Request::Read { session: OFFLINE }), []);
+
+    // Its successor has so many commands that both keys are forgotten.
+    command(&mut cluster, 3);
+    let backup = later_backup_with_a_new_token(&mut cluster);
+    check(&mut cluster);
+    restore(&mut cluster, &backup);
+    check(&mut cluster);
+}
+
+fn later_backup_with_a_new_token(cluster: &mut Cluster) -> Player {
+    cluster.players.push(crate::cluster::player::Player::new(cluster.now, OFFLINE.0 as u8));
+    renew(cluster, 2);
+    cluster.run(50);
+    (100..170).for_each(|key| command(cluster, key));
+    (0..25).for_each(|_| cluster.run(250));
+    command(cluster, 170);
+    cluster.players.pop();
+    (0..4).for_each(|_| cluster.run(250));
+    let backup = players(cluster, Request::Read { session: OFFLINE }).remove(0);
+    assert!(backup.commands.as_ref().unwrap().applied.iter().all(|(key, _)| *key >= 100));
+    backup
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! A player's commands, as the API and a backup show them.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Era, MAX_COMMAND_BYTES, SessionId, Tick};
-use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
+use surefoot_node::commands::{CommandLog, Crossing, Lineage, Outcome, Receipt};
 use utoipa::ToSchema;
 
 use super::{Commanded, decimal};
@@ -54,6 +56,34 @@ pub struct Commands {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>)]
     pub overflowed: Option<Era>,
+    /// The receipts of those that were pending at new eras which lost nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crossings: Vec<CrossedCommands>,
+    /// Those that were pending when the player was deleted, if any were.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erased: Option<ErasedCommands>,
+}
+
+/// All that were pending at the end of one era. They have kept their numbers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CrossedCommands {
+    /// The first one's receipt. The others have the same tick, and the next numbers.
+    pub first: Commanded,
+    /// How many there were.
+    pub count: u64,
+}
+
+/// Commands that a deletion has dropped. They keep their numbers, and a repeat of one does nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ErasedCommands {
+    /// The latest of them, with the receipts that their repeats get.
+    pub commands: Vec<PastCommand>,
+    /// The number of the last one that is no longer listed, or 0.
+    pub last_unlisted: u64,
+    /// The number with which `applied` would begin, if it had these too.
+    pub applied_from: u64,
 }
 
 /// What another era's history had in common with a player's present one.
@@ -116,7 +146,8 @@ pub enum CommandOutcome {
     Applied,
     /// It waits for the player's next step.
     Pending,
-    /// The state does not reflect it, and will not unless it is sent again.
+    /// The state does not reflect it, and will not unless it is sent again. If it was pending at a
+    /// deletion, even that does nothing.
     Lost,
     /// It is applied or lost, and the player has had too many commands since for anyone to tell which.
     Unknown,
@@ -188,6 +219,8 @@ impl Commands {
             + self.fingerprints.len()
             + self.shared.len()
             + self.disputed.len()
+            + self.crossings.len()
+            + self.erased.as_ref().map_or(0, |it| it.commands.len())
     }
 }
 
@@ -217,15 +250,15 @@ impl From<CommandLog> for Commands {
             receipt: receipt.into(),
         };
         let hashes = |keys: &[u128]| keys.iter().map(|key| KeyHash(key.to_le_bytes())).collect();
+        let place = |&Receipt { tick, number }: &Receipt| Commanded { tick, number, lineage: None };
+        let crossed = |it: &Crossing| CrossedCommands { first: place(&it.first), count: it.count };
+        let erased = BTreeSet::from_iter(log.erased.iter().map(|(_, receipt)| receipt.number));
+        let applied = log.applied.iter().filter(|(_, receipt)| !erased.contains(&receipt.number));
         Commands {
-            applied: log.applied.iter().copied().map(PastCommand::from).collect(),
+            applied: applied.copied().map(PastCommand::from).collect(),
             pending: log.pending.into_iter().map(pending).collect(),
             lost: log.lost.into_iter().map(PastCommand::from).collect(),
-            forgotten: log
-                .forgotten
-                .iter()
-                .map(|&Receipt { tick, number }| Commanded { tick, number, lineage: None })
-                .collect(),
+            forgotten: log.forgotten.iter().map(place).collect(),
             carried: hashes(&log.carried),
             lineage: log.lineage,
             earlier: log.earlier.into_iter().map(earlier).collect(),
@@ -239,6 +272,12 @@ impl From<CommandLog> for Commands {
                 .collect(),
             disputed: log.disputed.into_iter().collect(),
             overflowed: log.overflowed,
+            crossings: log.crossings.iter().map(crossed).collect(),
+            erased: (!erased.is_empty()).then(|| ErasedCommands {
+                commands: log.erased.into_iter().map(PastCommand::from).collect(),
+                last_unlisted: log.last_unlisted_erased,
+                applied_from: log.applied.first().map_or(1, |(_, receipt)| receipt.number),
+            }),
         }
     }
 }
@@ -253,8 +292,14 @@ impl From<&Commands> for CommandLog {
             (u128::from_le_bytes(key), (receipt.into(), receipt.lineage.unwrap_or_default()))
         };
         let keys = |hashes: &[KeyHash]| hashes.iter().map(|it| u128::from_le_bytes(it.0)).collect();
+        let crossing = |it: &CrossedCommands| Crossing { first: it.first.into(), count: it.count };
+        let mut applied = Vec::from_iter(commands.applied.iter().map(past));
+        if let Some(ErasedCommands { commands, applied_from, .. }) = &commands.erased {
+            applied.extend(commands.iter().filter(|it| it.number >= *applied_from).map(past));
+            applied.sort_by_key(|(_, receipt)| receipt.number);
+        }
         CommandLog {
-            applied: Vec::from_iter(commands.applied.iter().map(past)).into(),
+            applied: applied.into(),
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
             forgotten: commands.forgotten.iter().map(|&receipt| receipt.into()).collect(),
@@ -267,6 +312,9 @@ impl From<&Commands> for CommandLog {
             shared: commands.shared.iter().map(|it| (it.era, it.count)).collect(),
             disputed: commands.disputed.iter().copied().collect(),
             overflowed: commands.overflowed,
+            crossings: commands.crossings.iter().map(crossing).collect(),
+            erased: commands.erased.iter().flat_map(|it| &it.commands).map(past).collect(),
+            last_unlisted_erased: commands.erased.as_ref().map_or(0, |it| it.last_unlisted),
         }
     }
 }
