@@ -20,6 +20,13 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A moving shard is in no local feed | [`local-feed-loses-shard`](bugs/local-feed-loses-shard.md) |
 | Rules in C take commands of the wrong size | [`c-commands-have-16-bytes`](bugs/c-commands-have-16-bytes.md) |
 | An empty `--cluster` names a host | [`blank-address-names-a-host`](bugs/blank-address-names-a-host.md) |
+| In a new world, a player past its old tick is adopted with no loss | [`wiped-world-adopted`](bugs/wiped-world-adopted.md) |
+| A deletion's pending commands count as applied | [`deletion-calls-pending-applied`](bugs/deletion-calls-pending-applied.md) |
+| A kick lowers an earlier bar after most clocks have fallen | [`kick-frees-tokens`](bugs/kick-frees-tokens.md) |
+| A client is told that it has replaced itself | [`client-replaces-itself`](bugs/client-replaces-itself.md) |
+| A backup is overwritten in place during its restore | [`backup-overwritten-in-restore`](bugs/backup-overwritten-in-restore.md) |
+| The quarantine's list has a restored player's old inputs | [`restore-keeps-old-inputs`](bugs/restore-keeps-old-inputs.md) |
+| A row gets ten minutes old across a failover in a backlog | [`backlog-forgotten-at-failover`](bugs/backlog-forgotten-at-failover.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
 | The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
 | The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
@@ -28,8 +35,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 
 | Suspicion | State |
 | --- | --- |
-| In a new world, a player past its old tick is adopted with no loss | [`wiped-world-adopted`](bugs/wiped-world-adopted.md) |
-| Outcomes after a list of 4,096 commands has overflowed | [`unknown-after-a-loss`](bugs/unknown-after-a-loss.md). Nobody has looked for false ones |
+| Outcomes are unknown after a list of 4,096 commands has overflowed | [Mended for restarts](bugs/unknown-after-restarts.md). The rest is [`unknown-after-a-loss`](bugs/unknown-after-a-loss.md) |
+| `adopt-store`'s clock and the store's are both wrong | [`adopted-ahead`](bugs/adopted-ahead.md). Clocks that are behind reuse no tick |
 | `protected` follows a fault by 1.5 s | `surefoot status` now looks for dead servers first. Plain `/v1/status`, and cuts, still lag |
 | Views lack neighbours in a partial partition | They still do. `/v1/near` and rewinds refuse there |
 
@@ -49,6 +56,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | Suspicion | How |
 | --- | --- |
 | A whole change of facts comes back after its loss was accepted | In eight runs, it came back [only if nothing had been accepted](bugs/loan-undoes-half-a-loss.md#when-the-whole-change-comes-back) |
+| An overflowed list of commands gives false outcomes after a restore | The model of commands, with lists of 24, gave none in 10,000 seeds. With more kinds of act it found [`moved-receipt-called-lost`](bugs/moved-receipt-called-lost.md), which needs no overflow |
+| A client sleeps through its quarantine and release | It plays on from its saved state, as `a_client_that_slept_through_its_quarantine_and_release_plays_on_from_its_saved_state` shows. By reading, it sends its unconfirmed inputs again, and if the game still fails on one, it is quarantined anew and told |
 | A rescue just after a patch gives another state than the last, in 3 of 32 runs of its test | The test read its leaver too early: at tick 21, and not at 137 to 141. It went by `ClusterStatus::sessions`, an estimate that rounds down while a shard moves. Now that it waits for `online` to be false, 80 runs of 80 passed on crowded cores, and four of those would have failed |
 | An event whose step has zeroed the surroundings gets the time 0 | No step may change them. `stage` refused such rules in the one run. Rules that do it too rarely for that check would give the time 0, by reading |
 | The simulator's `deposed-survivor` seed 124 gave a command a false tick | A cheat had two payloads at seven ticks, and the checker tried only six. With a wider search it replays the salvaged copy exactly |
@@ -74,9 +83,6 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 - Corrections, and a fact that was known 0.45 s after its deletion, [among 100,000 facts](../reports/world.md).
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
-- `adopt-store`, when both its clock and the store's are wrong. A kick after most clocks have fallen by over an hour. A player's time after most were ahead.
+- A player's time after most clocks were ahead.
 - A server of `9f52cbd2` that is cut off during the upgrade, and stores a fact.
-- A client that is told that it has replaced itself, or that sleeps through its quarantine and release.
-- A backup that is overwritten in place during its restore. A restored player's old inputs in the quarantine's list.
-- A row that gets ten minutes old across a failover in a backlog.
 - The liveness probe of Kubernetes during a slow patch.

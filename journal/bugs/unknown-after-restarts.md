@@ -23,7 +23,7 @@ Commands that were pending at losses and restores still count towards the 4,096.
 
 `after_a_loss_commands_that_were_pending_at_several_restarts_are_known` was expected to fail, and now passes. `no_answer_is_false_once_restarts_have_filled_the_list_of_carried_keys` runs the model with many restarts.
 
-The model is slow with lists of 4,096. So it was also run with 24 in their place, 2 remembered keys and 3 fingerprints, for FUZZ seeds of 80 steps. That found [`moved-receipt-called-lost`](moved-receipt-called-lost.md), and no false answer that an overflow causes.
+The model is slow with lists of 4,096. So it was also run with 24 in their place, 2 remembered keys and 3 fingerprints, for 40,000 seeds of 80 steps. That found [`moved-receipt-called-lost`](moved-receipt-called-lost.md), and no false answer that an overflow causes.
 
 ## Cost
 
