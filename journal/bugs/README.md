@@ -69,6 +69,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-link-voids-kick`](slow-link-voids-kick.md) | Mended |
 | [`float-fact-changes`](float-fact-changes.md) | Mended |
 | [`unannounced-events`](unannounced-events.md) | Open |
+| [`backlog-forgotten-at-failover`](backlog-forgotten-at-failover.md) | Mended |
+| [`backup-overwritten-in-restore`](backup-overwritten-in-restore.md) | Mended |
 
 ### Wrong answers
 
@@ -108,7 +110,14 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
 | [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
 | [`halt-makes-gap`](halt-makes-gap.md) | Mended |
-| [`wiped-world-adopted`](wiped-world-adopted.md) | Open |
+| [`wiped-world-adopted`](wiped-world-adopted.md) | Mended |
+| [`adopted-ahead`](adopted-ahead.md) | Open |
+| [`client-replaces-itself`](client-replaces-itself.md) | Mended |
+| [`deletion-calls-pending-applied`](deletion-calls-pending-applied.md) | Mended |
+| [`kick-frees-tokens`](kick-frees-tokens.md) | Mended |
+| [`moved-receipt-called-lost`](moved-receipt-called-lost.md) | Mended |
+| [`restore-keeps-old-inputs`](restore-keeps-old-inputs.md) | Mended |
+| [`unknown-after-restarts`](unknown-after-restarts.md) | Mended |
 
 ### Tools that mislead
 
