@@ -34,4 +34,4 @@ A feed has no answer to refuse. The guide tells its subscriber to go elsewhere a
 
 ## Test
 
-`a_server_that_is_cut_off_refuses_a_reader_of_events`, and the two tests of `crates/server/tests/admin_client.rs`.
+`a_server_that_is_cut_off_refuses_a_reader_of_events`, and the tests of `crates/server/tests/admin_client.rs`.

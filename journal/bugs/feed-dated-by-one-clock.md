@@ -20,7 +20,7 @@ Late frames are told by their date: "go by each frame's `unix_ms`" (docs/api.md)
 
 ## Fix
 
-Frames go by `Hub::shown_unix_ms`: the agreed date, and the machine's only while there is none.
+Frames go by `Hub::shown_unix_ms`: the agreed date, and the machine's only [until there has been one](step-misdates-frames.md).
 
 ## Elsewhere
 

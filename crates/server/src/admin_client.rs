@@ -43,8 +43,8 @@ pub struct AdminClient {
     urls: Vec<String>,
     token: Secret,
     preferred: Arc<AtomicUsize>,
-    /// Since when every answer about events has lacked shards.
-    lacks_shards_since: Arc<Mutex<Option<Instant>>>,
+    /// Since when every answer about the events of each part has lacked shards.
+    lacks_shards_since: Arc<Mutex<BTreeMap<world::Part, Instant>>>,
     command_patience: Duration,
     /// If the client keeps to one origin, that of its first answer.
     origin: Option<Arc<OnceLock<Origin>>>,
@@ -148,9 +148,13 @@ impl AdminClient {
 
     /// Clients that each begin with another of the servers, and share their connections.
     pub fn one_for_each_server(&self) -> Vec<AdminClient> {
-        let beginning_with =
-            |at: usize| AdminClient { preferred: Arc::new(at.into()), ..self.clone() };
-        (0..self.urls.len()).map(beginning_with).collect()
+        (0..self.urls.len()).map(|at| self.beginning_with(at)).collect()
+    }
+
+    /// A client that makes its own choice of server from then on.
+    fn beginning_with(&self, at: usize) -> AdminClient {
+        let (preferred, lacks_shards_since) = (Arc::new(at.into()), Arc::default());
+        AdminClient { preferred, lacks_shards_since, ..self.clone() }
     }
 
     /// The same client for other servers, such as all that a status names. Panics if there are none.
@@ -158,7 +162,7 @@ impl AdminClient {
         assert!(!servers.is_empty(), "a client needs a server");
         let (scheme, _) = self.urls[0].split_once(':').expect("each URL has its scheme");
         let urls = servers.iter().map(|at| format!("{scheme}://{at}")).collect();
-        AdminClient { urls, preferred: Arc::default(), ..self.clone() }
+        AdminClient { urls, ..self.beginning_with(0) }
     }
 
     /// Every server and shard.
@@ -432,9 +436,19 @@ impl AdminClient {
         self.try_each_server(method, path, finish, Ok)
     }
 
-    /// For a server whose answer lacked what another may reach. The next call begins elsewhere.
-    fn leave_server(&self) {
-        self.preferred.store((self.preferred.load(Relaxed) + 1) % self.urls.len(), Relaxed);
+    /// For a server whose answer lacked what another may reach. Calls turn to the next one only once
+    /// it has answered a quick one, since they would wait much longer for a dead one.
+    fn find_another_server(&self) {
+        let left = self.preferred.load(Relaxed);
+        let scout = self.beginning_with((left + 1) % self.urls.len());
+        if scout.send(Method::GET, "/healthz", |it| it.timeout(QUICK)).is_ok() {
+            self.prefer(left, scout.preferred.load(Relaxed));
+        }
+    }
+
+    /// Leaves it be if a clone has turned elsewhere since this one saw `former`.
+    fn prefer(&self, former: usize, server: usize) {
+        self.preferred.compare_exchange(former, server, Relaxed, Relaxed).ok();
     }
 
     /// Starts with the last that answered.
@@ -466,7 +480,7 @@ impl AdminClient {
                     }
                     match read(response) {
                         Ok(answer) => {
-                            self.preferred.store(index, Relaxed);
+                            self.prefer(first, index);
                             return Ok(answer);
                         }
                         Err(cut) => last_error = Some(cut.into()),
@@ -474,7 +488,7 @@ impl AdminClient {
                 }
                 Err(error @ AdminError::Refused(status, _)) if status.is_client_error() => {
                     // A list of figures may be refused only because dead servers have used up its time.
-                    self.preferred.store(index, Relaxed);
+                    self.prefer(first, index);
                     return Err(error);
                 }
                 // What one server said tells more than that a later one is down.

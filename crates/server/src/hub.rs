@@ -96,9 +96,9 @@ impl Hub {
         date.unix_ms()
     }
 
-    /// For a date that is only shown, and decides nothing: this machine's, while none is agreed.
+    /// For a date that is only shown, and decides nothing: this machine's, until one has been agreed.
     pub fn shown_unix_ms(&self) -> u64 {
-        self.workers[0].date.unix_ms().unwrap_or_else(crate::unix_ms)
+        self.workers[0].date.last_unix_ms().unwrap_or_else(crate::unix_ms)
     }
 
     /// Every worker's figures, unless one is stuck or has stopped.

@@ -294,3 +294,26 @@ fn a_system_without_ipv6_loses_only_what_is_sent_there() {
     on_its_own_thread.join().unwrap();
     assert_eq!(relay.recv(&mut [0; 2]).unwrap(), 1);
 }
+
+#[test]
+fn every_token_names_every_zone_however_the_servers_are_numbered() {
+    let mut rig = Rig::new(6);
+    for (config, zone) in rig.configs.iter_mut().zip("aaaabc".chars()) {
+        (config.zone, config.workers) = (zone.into(), 1);
+    }
+    rig.start_all();
+    let admin = rig.admin(0);
+    let servers_of_a_token = || {
+        let endpoints = crate::player::token(&admin, SessionId(9)).endpoints;
+        let server_at = |ip| rig.configs.iter().position(|it| it.players.bind.ip() == ip).unwrap();
+        Vec::from_iter(endpoints.iter().map(|it| server_at(it.ip())))
+    };
+    let mut firsts = BTreeSet::new();
+    crate::wait_until("each server has come first", || {
+        firsts.insert(servers_of_a_token()[0]);
+        firsts.len() == 6
+    });
+    for servers in (0..60).map(|_| servers_of_a_token()) {
+        assert!(servers.len() == 4 && servers.contains(&4) && servers.contains(&5), "{servers:?}");
+    }
+}

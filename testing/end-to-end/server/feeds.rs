@@ -63,3 +63,22 @@ fn frames_are_dated_by_the_clusters_clocks() {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     assert!(frame.unix_ms.abs_diff(now) < 60_000, "{} at {now}", frame.unix_ms);
 }
+
+#[test]
+fn no_frame_is_dated_by_a_clock_that_has_just_stepped() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|server| rig.start(server));
+    let clock = rig.start_with_a_clock_to_set(2);
+    wait_until("it has a date", || rig.admin(2).token(&TokenRequest::new(ALICE)).is_ok());
+    let subscription = Subscription { hz: Some(100), local: Some(true), ..Subscription::default() };
+    let mut frames = rig.admin(2).feed(&subscription).unwrap();
+    for step in ["+1h", "+2h", "+3h"] {
+        std::fs::write(rig.file("next"), step).unwrap();
+        std::fs::rename(rig.file("next"), &clock).unwrap();
+        for _ in 0..150 {
+            let dated = frames.next().unwrap().unix_ms;
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            assert!(dated.abs_diff(now) < 60_000, "{dated} at {now}");
+        }
+    }
+}

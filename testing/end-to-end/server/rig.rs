@@ -122,6 +122,16 @@ impl Rig {
         self.spawn(server, command);
     }
 
+    /// Its clock is off by what the returned file says, from one moment to the next.
+    pub fn start_with_a_clock_to_set(&mut self, server: usize) -> PathBuf {
+        let (mut command, file) = (self.serve(server), self.file("clock"));
+        fs::write(&file, "+0").unwrap();
+        with_clock_off_by(&mut command, "").env_remove("FAKETIME");
+        command.env("FAKETIME_TIMESTAMP_FILE", &file).env("FAKETIME_CACHE_DURATION", "1");
+        self.spawn(server, command);
+        file
+    }
+
     pub fn start_to_retire_on_stop(&mut self, server: usize) {
         let mut command = self.serve(server);
         command.arg("--set=retire_on_stop=true");

@@ -1,6 +1,8 @@
 //! A blocking client for the view servers' HTTP API.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,7 +18,10 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// Talks to whichever of its view servers answers. Clones share their connections.
 #[derive(Clone)]
-pub struct ViewClient(AdminClient);
+pub struct ViewClient {
+    client: AdminClient,
+    is_looking_for_another: Arc<AtomicBool>,
+}
 
 impl ViewClient {
     /// A client for the `--admin` ports of these view servers, each as `host:port`. Panics if there are none.
@@ -24,7 +29,8 @@ impl ViewClient {
         servers: impl IntoIterator<Item = String>,
         secret: &Secret,
     ) -> Result<ViewClient, AdminError> {
-        AdminClient::connect(servers, secret, None).map(ViewClient)
+        let client = AdminClient::connect(servers, secret, None)?;
+        Ok(ViewClient { client, is_looking_for_another: Arc::default() })
     }
 
     /// A client for the view servers in `SUREFOOT_VIEW_ADMINS`, with the `views` secret from the file in
@@ -41,10 +47,21 @@ impl ViewClient {
     /// Asks who was near each point at its moment, and gives an answer for each.
     pub fn rewind(&self, batch: &[Rewind]) -> Result<Vec<RewindAnswer>, AdminError> {
         let answers: Vec<RewindAnswer> =
-            self.0.call(Method::POST, "/v1/rewind", |it| it.json(batch).timeout(PATIENCE))?;
+            self.client.call(Method::POST, "/v1/rewind", |it| it.json(batch).timeout(PATIENCE))?;
         if answers.iter().any(|it| it.status == StatusCode::SERVICE_UNAVAILABLE) {
-            self.0.leave_server();
+            self.look_for_another();
         }
         Ok(answers)
+    }
+
+    /// On a thread, since moments are forgotten while a caller waits for dead view servers.
+    fn look_for_another(&self) {
+        if !self.is_looking_for_another.swap(true, Relaxed) {
+            let views = self.clone();
+            std::thread::spawn(move || {
+                views.client.find_another_server();
+                views.is_looking_for_another.store(false, Relaxed);
+            });
+        }
     }
 }

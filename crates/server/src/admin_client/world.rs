@@ -16,6 +16,9 @@ const EVENTS_WITHIN: Duration = Duration::from_secs(4);
 /// A shard that is missing for longer than a failover may be missing only at this server.
 const MISSING_FOR_TOO_LONG: Duration = Duration::from_secs(3);
 
+/// See [`EventsRequest::part`].
+pub(super) type Part = Option<[u16; 2]>;
+
 impl AdminClient {
     /// The cluster's clock.
     pub fn world_time(&self) -> Result<WorldTime, AdminError> {
@@ -62,23 +65,25 @@ impl AdminClient {
             it.json(asked).timeout(wait + self.command_patience.min(EVENTS_WITHIN))
         };
         let answer: Events = self.call(Method::POST, "/v1/events", finish)?;
-        if self.has_long_lacked_shards(&answer) {
+        if self.has_long_lacked_shards(asked.part, &answer) {
             self.find_another_server();
         }
         Ok(answer)
     }
 
-    /// It says so once, and then counts anew.
-    fn has_long_lacked_shards(&self, answer: &Events) -> bool {
+    /// It tells one reader, and then counts anew for all.
+    fn has_long_lacked_shards(&self, part: Part, answer: &Events) -> bool {
         let mut since = self.lacks_shards_since.lock().expect("no holder panics");
-        *since = (!answer.missing_shards.is_empty()).then(|| since.unwrap_or_else(Instant::now));
-        since.take_if(|it| it.elapsed() > MISSING_FOR_TOO_LONG).is_some()
-    }
-
-    /// A quick call steps over dead servers, for which the next real one would wait much longer.
-    fn find_another_server(&self) {
-        self.leave_server();
-        self.send(Method::GET, "/healthz", |it| it.timeout(QUICK)).ok();
+        if answer.missing_shards.is_empty() {
+            since.remove(&part);
+            return false;
+        }
+        let is_long =
+            since.entry(part).or_insert_with(Instant::now).elapsed() > MISSING_FOR_TOO_LONG;
+        if is_long {
+            since.clear();
+        }
+        is_long
     }
 
     /// Sends up to 4,096 commands, and gives an answer for each. Send those that got 503 again:

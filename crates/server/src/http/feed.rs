@@ -61,6 +61,8 @@ pub async fn feed(
     let full =
         |_| Refusal::unavailable(format!("this server has {MAX_SUBSCRIBERS} subscribers already"));
     let _place = hub.quotas.subscribers.clone().try_acquire_owned().map_err(full)?;
+    // A server that has just started would date its first frames by its own clock.
+    hub.unix_ms().await;
     let subscriber =
         Subscriber { hub, headers, wants, region, frames, frame, _place, local: BTreeMap::new() };
     let lines = stream::unfold(subscriber, async |mut subscriber| {

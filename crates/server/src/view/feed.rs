@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::body::Bytes;
-use reqwest::{Client, RequestBuilder, StatusCode};
+use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use surefoot_game::Time;
 use surefoot_service::Failures;
 use surefoot_view::{FigureNews, Frame, Revision, ViewServer, World};
@@ -96,7 +96,14 @@ impl Feed {
 
     async fn served_game(&self, server: &str) -> reqwest::Result<ServedGame> {
         let request = self.get(server, GAME_PATH).query(&self.builds);
-        request.send().await?.error_for_status()?.json().await
+        let answer = request.send().await?.error_for_status()?;
+        let is_named = Origin::of(answer.headers()).is_some();
+        let mut game: ServedGame = answer.json().await?;
+        // Only its count of patches can tell whether an earlier release has come back.
+        if let Some(ours) = self.board.bearings.lock().origin.filter(|_| !is_named) {
+            game.cluster = ours.cluster;
+        }
+        Ok(game)
     }
 
     /// Keeps the board's snapshot and the history up to date, until another origin has taken the place
@@ -222,30 +229,27 @@ impl Feed {
             Ok((asked_at, bytes)) => {
                 Ok(Heard::Frame(asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
             }
-            Err(error) if error.is_status() => {
+            Err(error) if !is_unanswered(&error) => {
                 let game = self.served_game(server).await.map_err(reqwest::Error::without_url)?;
                 let (bearings, theirs) = (self.board.bearings.lock(), game.origin());
                 ensure!(bearings.origin != Some(theirs) && bearings.admit(theirs, is_seed), error);
                 Ok(Heard::Successor(game))
             }
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
         }
     }
 
-    async fn fetch(
-        &self,
-        server: &str,
-        path: &str,
-        heard: Revision,
-    ) -> reqwest::Result<(Time, Bytes)> {
+    async fn fetch(&self, server: &str, path: &str, heard: Revision) -> Result<(Time, Bytes)> {
         let (ViewServer { players, players_ipv6, admin }, asked_at) =
             (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
         let asker = Asker { players, players_ipv6, admin, barred, heard: heard.0 };
         let origin = self.board.bearings.lock().origin.map(Origin::headers);
         let request = self.get(server, path).headers(origin.expect("it has joined")).query(&asker);
-        let answer = async { request.send().await?.error_for_status()?.bytes().await };
-        let bytes = answer.await.map_err(reqwest::Error::without_url)?;
+        let answer = request.send().await.and_then(Response::error_for_status);
+        let answer = answer.map_err(reqwest::Error::without_url)?;
+        ensure!(Origin::of(answer.headers()).is_some(), "it runs an earlier release");
+        let bytes = answer.bytes().await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok((asked_at, bytes))
     }
@@ -254,4 +258,8 @@ impl Feed {
         let secret = self.board.secrets.get().views[0].reveal();
         self.http.get(format!("{}://{}{path}", self.scheme, server.trim())).bearer_auth(secret)
     }
+}
+
+fn is_unanswered(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<reqwest::Error>().is_some_and(|it| !it.is_status())
 }

@@ -20,6 +20,8 @@ pub struct SharedDate {
     origin: OnceLock<BootInstant>,
     /// It is 0 while the worker has no date.
     origin_unix_ms: AtomicU64,
+    /// The last of those that was not 0.
+    last_origin_unix_ms: AtomicU64,
     /// The worker's time at its last pass, and at its first after a freeze. The latter is 0 if it has had none.
     passed_ms: AtomicU64,
     thawed_ms: AtomicU64,
@@ -31,6 +33,7 @@ pub struct SharedDate {
 impl SharedDate {
     pub(super) fn publish(&self, origin: BootInstant, now: Time, origin_unix_ms: Option<u64>) {
         self.origin.get_or_init(|| origin);
+        origin_unix_ms.inspect(|it| self.last_origin_unix_ms.store(*it, Relaxed));
         self.origin_unix_ms.store(origin_unix_ms.unwrap_or(0), Relaxed);
         if now.millis() > self.passed_ms.load(Relaxed) + FREEZE_MS
             && self.passed_ms.load(Relaxed) > 0
@@ -72,7 +75,16 @@ impl SharedDate {
 
     /// See [`surefoot_node::Worker::unix_ms`].
     pub fn unix_ms(&self) -> Option<u64> {
-        let origin_unix_ms = Some(self.origin_unix_ms.load(Relaxed)).filter(|it| *it > 0)?;
+        self.run_on(&self.origin_unix_ms)
+    }
+
+    /// The same, or while there is no date, what the last one would say by now.
+    pub fn last_unix_ms(&self) -> Option<u64> {
+        self.run_on(&self.last_origin_unix_ms)
+    }
+
+    fn run_on(&self, origin_unix_ms: &AtomicU64) -> Option<u64> {
+        let origin_unix_ms = Some(origin_unix_ms.load(Relaxed)).filter(|it| *it > 0)?;
         Some(origin_unix_ms + self.origin.get()?.elapsed().as_millis() as u64)
     }
 }

@@ -1,0 +1,51 @@
+//! A view server whose cluster has gone back to a release that names no origin in its answers.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use reqwest::blocking::Client;
+use serde_json::Value;
+use surefoot_game::SessionId;
+use surefoot_server::api::TokenRequest;
+
+use crate::rig::Rig;
+use crate::views::{Running, view_of};
+use crate::wait_until;
+
+const GAME_PATH: &str = "/internal/v1/view-game";
+
+/// Takes the first server's place, and answers as `9f52cbd2` does.
+fn serve_as_the_earlier_release(rig: &Rig, mut game: Value, patches: Arc<AtomicU32>) {
+    game.as_object_mut().unwrap().retain(|key, _| key != "cluster" && key != "admits_asker");
+    let listener = TcpListener::bind(rig.configs[0].admin.bind).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|it| !it.is_empty()));
+            game["patches"] = patches.load(Relaxed).into();
+            let body = if head.contains(GAME_PATH) { game.to_string() } else { "a frame".into() };
+            write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}").ok();
+        }
+    });
+}
+
+#[test]
+fn a_view_server_ends_once_a_patch_has_brought_the_earlier_release_back() {
+    let mut rig = Rig::started(2);
+    let (secret, request) = (rig.secrets.views[0].clone(), TokenRequest::new(SessionId(9)));
+    let mut view = Running(view_of(rig.program, &rig, 0, &secret).spawn().unwrap());
+    wait_until("it is fed", || rig.admin(0).token(&request).is_ok_and(|it| it.views.len() == 1));
+    let url = format!("http://{}{GAME_PATH}", rig.configs[0].admin.bind);
+    let asked = Client::builder().no_proxy().build().unwrap().get(url).bearer_auth(secret.reveal());
+    let game = serde_json::from_str(&asked.send().unwrap().text().unwrap()).unwrap();
+    rig.stop_all();
+
+    let patches = Arc::<AtomicU32>::default();
+    serve_as_the_earlier_release(&rig, game, patches.clone());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(view.0.try_wait().unwrap().is_none(), "that server has only missed the upgrade");
+    patches.store(1, Relaxed);
+    wait_until("it ends", || view.0.try_wait().unwrap().is_some());
+}
