@@ -361,6 +361,11 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`merge-skips-confirmed-facts`](merge-skips-confirmed-facts.md) | Mended |
 | [`patch-never-names-resume`](patch-never-names-resume.md) | Mended |
 | [`restarted-witness-drops-fact`](restarted-witness-drops-fact.md) | Mended |
+| [`rewinds-return-to-the-dead`](rewinds-return-to-the-dead.md) | Mended |
+| [`shared-client-stays-cut-off`](shared-client-stays-cut-off.md) | Mended |
+| [`step-misdates-frames`](step-misdates-frames.md) | Mended |
+| [`token-names-one-zone`](token-names-one-zone.md) | Mended |
+| [`way-back-blinds-views`](way-back-blinds-views.md) | Mended |
 
 ## Found before `9f52cbd2`
 
