@@ -1,12 +1,9 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_node::counters::Count;
-
 use crate::cluster::Cluster;
 use crate::cluster::player::Player;
 use crate::lasting_faults::{SECOND, longest_pause};
-use crate::long_links::Link;
 use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
 
@@ -17,18 +14,6 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-#[test]
-#[should_panic(expected = "longer-path-drops-inputs")]
-fn no_input_is_dropped_from_three_seconds_after_a_round_trip_has_risen_for_good() {
-    let (mut cluster, mut link) = (Cluster::playing(), Link::new(0));
-    link.play(&mut cluster, 7, 40, false);
-    link.play(&mut cluster, 3, 1_200, false);
-    let before = cluster.count(Count::Fillers);
-    link.play(&mut cluster, 14, 1_200, false);
-    let fillers = cluster.count(Count::Fillers) - before;
-    assert!(fillers == 0, "longer-path-drops-inputs: {fillers} fillers");
 }
 
 fn short_of_cpu() -> Cluster {
