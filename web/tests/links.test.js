@@ -142,6 +142,23 @@ test('a login at a full gateway is refused', () =>
     assert.deepEqual(heard[0], [5, 11, 12, 13, 14, 15, 16, 17, 18, 1]);
   }));
 
+test("a page whose play has ended gives its gateways' slots back", () =>
+  withClock(async () => {
+    for (const [nth, ending] of ['kicked', 'logged in elsewhere', 'quarantined'].entries()) {
+      const [relay, view] = [`relay-${nth}`, `view-${nth}`];
+      let [status, due] = ['playing', [relay, view]];
+      const answers = { step: () => null, snapshot: () => ({ status }), transmit: () => due.pop() };
+      mock.method(Module, 'from', async () => ({ call: ({ play }) => ({ value: answers[play?.[1]]?.(), bytes: [] }) }));
+      const ticket = { relays: { [relay]: `http://${relay}/` }, views: { [view]: `http://${view}/` } };
+      await onmessage({ data: ['join', { ticket, transport: 'websocket' }] });
+      await wait(1000);
+      assert.deepEqual([openTo(relay).length, openTo(view).length], [1, 1]);
+      status = ending;
+      await wait(25_000);
+      assert.deepEqual([...openTo(relay), ...openTo(view)], [], ending);
+    }
+  }));
+
 async function keepSending(link, ms, afterEach = () => {}) {
   for (const end = now + ms; now < end; await wait(50)) {
     link.send([]);
