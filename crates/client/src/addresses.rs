@@ -2,9 +2,6 @@
 //!
 //! A stranger who copies our packets can pass its own challenges on to us. If our originals cannot
 //! reach the owner, nothing there gives it away, and we find out only by hearing no states.
-//!
-//! A NAT may show the followers an address at which we have never heard any. So they say where our
-//! Probes come from, the stranger's copies among them, and we try each of those in turn.
 
 use std::time::Duration;
 
@@ -20,8 +17,6 @@ const LEAST_STATES: u32 = 25;
 const INVITATION_LIFE: Duration = Duration::from_millis(400);
 /// A way back to the owner that is not the login's may be a stranger's, and each try costs a search.
 const DOUBT_FOR: Duration = Duration::from_secs(5);
-/// A silence ends in a new login before more could be tried.
-const MOST_CANDIDATES: usize = 16;
 
 pub(crate) struct Addresses {
     /// The login's, the last other that proved itself, the one before with the most states, and the
@@ -32,9 +27,6 @@ pub(crate) struct Addresses {
     /// The last challenge for a wanted host, and for a wanted address: its order, and when it came.
     invitations: [Option<((Epoch, u32), Time)>; 2],
     doubts_until: Time,
-    /// When the last silence began, and where followers have seen us in it. Each host has one address
-    /// ahead of any host's second, since ports cost a stranger nothing.
-    candidates: Option<Box<(Time, Vec<AddressTag>)>>,
 }
 
 impl Addresses {
@@ -46,7 +38,6 @@ impl Addresses {
             last_move: (Epoch(0), 0),
             invitations: [None; 2],
             doubts_until: Time(0),
-            candidates: None,
         }
     }
 
@@ -64,36 +55,11 @@ impl Addresses {
         }
     }
 
-    fn proven(&self) -> impl Iterator<Item = AddressTag> + Clone {
-        self.known.iter().filter(|(_, states)| *states >= LEAST_STATES).map(|(tag, _)| *tag)
-    }
-
-    /// A follower has had a Probe from `tag`, and we have heard nothing `since`.
-    pub fn note_seen(&mut self, since: Time, tag: AddressTag) {
-        if self.proven().any(|it| it == tag) {
-            return;
-        }
-        self.candidates.take_if(|it| it.0 != since);
-        let (_, all) = &mut **self.candidates.get_or_insert_with(|| Box::new((since, Vec::new())));
-        if all.contains(&tag) {
-            return;
-        }
-        let has_host = |among: &[AddressTag], tag: AddressTag| {
-            among.iter().any(|it| it.likeness(tag) != Likeness::Unlike)
-        };
-        let hosts = (0..all.len()).take_while(|nth| !has_host(&all[..*nth], all[*nth])).count();
-        all.insert(if has_host(all, tag) { all.len() } else { hosts }, tag);
-        all.truncate(MOST_CANDIDATES);
-    }
-
-    /// The address to ask for, having heard nothing `since`. Each lap of the proven ones ends with only
-    /// one candidate, so that a stranger's cannot keep a player from an address that it knows.
-    pub fn wanted(&self, (since, now): (Time, Time)) -> AddressTag {
-        let candidates = self.candidates.as_deref().filter(|it| it.0 == since).map(|it| &it.1);
-        let turn = ((now - since).as_millis() / TURN.as_millis()) as usize;
-        let lap = self.proven().count() + usize::from(candidates.is_some());
-        let candidate = candidates.map(|all| all[turn / lap % all.len()]);
-        self.proven().chain(candidate).nth(turn % lap).unwrap_or(AddressTag::NONE)
+    /// The address to ask for after so long a silence.
+    pub fn wanted(&self, silence: Duration) -> AddressTag {
+        let proven = self.known.iter().filter(|(_, states)| *states >= LEAST_STATES);
+        let turn = (silence.as_millis() / TURN.as_millis()) as usize % proven.clone().count();
+        proven.map(|(tag, _)| *tag).nth(turn).unwrap_or(AddressTag::NONE)
     }
 
     /// Notes a challenge for `tag` to a client that has heard nothing `since`. Returns false if it is
@@ -104,7 +70,7 @@ impl Addresses {
         tag: AddressTag,
         order: (Epoch, u32),
     ) -> bool {
-        let better = match tag.likeness(self.wanted((since, now)).abridged()) {
+        let better = match tag.likeness(self.wanted(now - since).abridged()) {
             Likeness::Unlike => 0,
             Likeness::SameHost => 1,
             Likeness::Same => 2,

@@ -3,9 +3,6 @@
 //! A stranger's copy of a packet says all that the original does. So only the client, by naming
 //! where it has heard states before, can tell the servers which of two senders it is.
 
-use crate::codec::{Rejected, Writer};
-use crate::{Entropy, Key, Kind};
-
 /// A server's answers show which of a stranger's addresses match a part, so a short one can be
 /// searched for.
 const PART_BITS: u32 = 31;
@@ -63,25 +60,5 @@ impl AddressTag {
             difference if difference >> PART_BITS == 0 => Likeness::SameHost,
             _ => Likeness::Unlike,
         }
-    }
-}
-
-/// Where a follower has had one of the client's Probes from. It may have been a stranger's copy.
-///
-/// It is no type of Notice, since a client may take an unknown one of those for its dismissal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ObservedAddress(pub AddressTag);
-
-impl ObservedAddress {
-    /// Appends the packet.
-    pub fn write(self, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.put_u8(Kind::ObservedAddress as u8);
-        key.encrypt_with(entropy.bytes(), out, start, |out| out.put_u64(self.0.0));
-    }
-
-    /// Opens the packet.
-    pub fn open(packet: &mut [u8], key: &Key) -> Result<ObservedAddress, Rejected> {
-        key.open_at_random(packet, 1)?.u64().map(|tag| ObservedAddress(AddressTag(tag)))
     }
 }

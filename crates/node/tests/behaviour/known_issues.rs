@@ -5,14 +5,14 @@ use crate::cluster::Cluster;
 use crate::cluster::player::Player;
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::lossy_links::lose;
-use crate::outrunning::{OTHER_HOST, PLAIN};
+use crate::outrunning::PLAIN;
 
 #[test]
 #[should_panic(expected = "outrun-behind-a-cut")]
-fn a_stranger_with_many_hosts_cannot_keep_the_replies_of_a_player_behind_a_nat() {
+fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host() {
     let mut cluster = Cluster::playing();
     cluster.run(200);
-    let (pause, _) = PLAIN.with_hosts(20).behind_nat(OTHER_HOST.into()).run(&mut cluster);
+    let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
 }
 

@@ -40,8 +40,6 @@ pub struct Attack {
     lead: usize,
     /// The stranger's own.
     host: [u8; 4],
-    /// How many hosts it has, from that one on.
-    hosts: u8,
     /// From how many ports it sends each copy. It takes others every second, unless it has only one.
     ports: u16,
     /// The player's address at the followers, if a NAT makes that another.
@@ -58,7 +56,6 @@ pub const PLAIN: Attack = Attack {
     cut: (true, true),
     lead: 0,
     host: [10, 6, 6, 6],
-    hosts: 1,
     ports: 1,
     nat: None,
     helps_for: 0,
@@ -67,16 +64,10 @@ pub const PLAIN: Attack = Attack {
 };
 /// The first player's host.
 const SAME_HOST: [u8; 4] = [10, 0, 0, 0];
-/// A second address of the player's NAT.
-pub const OTHER_HOST: ([u8; 4], u16) = ([10, 7, 7, 7], 1);
 
 impl Attack {
     pub fn behind_nat(self, address: SocketAddr) -> Attack {
         Attack { nat: Some(address), ..self }
-    }
-
-    pub fn with_hosts(self, hosts: u8) -> Attack {
-        Attack { hosts, ..self }
     }
 
     /// Runs for 12 s. Returns the player's longest pause, and in how many passes it got no state.
@@ -92,11 +83,9 @@ impl Attack {
         for pass in 0..12 * SECOND {
             let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == victim));
             let first = 100 + if self.ports > 1 { (pass / SECOND) as u16 * self.ports } else { 0 };
-            let [a, b, c, d] = self.host;
-            let hosts = (0..self.hosts).map(|nth| [a, b, c, d + nth]);
-            let own = hosts.flat_map(|host| (0..self.ports).map(move |nth| (host, first + nth)));
-            for (original, from) in sent.iter().flat_map(|it| own.clone().map(move |at| (it, at))) {
-                let from = SocketAddr::from(from);
+            for (original, port) in sent.iter().flat_map(|it| (0..self.ports).map(move |n| (it, n)))
+            {
+                let from = SocketAddr::from((self.host, first + port));
                 *balance.entry(from).or_insert(0) += original.bytes.len();
                 cluster.from_players.push(Datagram { from, ..original.clone() });
             }
@@ -131,7 +120,7 @@ impl Attack {
                 if !is_lost {
                     player.hear(cluster.now, it.from, &it.bytes);
                 }
-                if !is_own && matches!(kind, Ok(Kind::PathChallenge | Kind::ObservedAddress)) {
+                if !is_own && kind == Ok(Kind::PathChallenge) {
                     let left = balance.get_mut(&it.to).unwrap();
                     *left = left.checked_sub(it.bytes.len()).expect("no amplification");
                 }
@@ -180,55 +169,6 @@ fn a_stranger_on_the_players_own_host_cannot_keep_the_replies_behind_a_cut() {
 #[test]
 fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_port() {
     variants(PLAIN.behind_nat((SAME_HOST, 2).into())).for_each(|it| it.assert_fails(warmed_up()));
-}
-
-#[test]
-fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host() {
-    variants(PLAIN.behind_nat(OTHER_HOST.into())).for_each(|it| it.assert_fails(warmed_up()));
-}
-
-#[test]
-fn a_neighbour_behind_the_same_nat_cannot_keep_the_replies_from_one_port() {
-    let neighbour = Attack { host: SAME_HOST, ..PLAIN }.behind_nat((SAME_HOST, 2).into());
-    variants(neighbour).filter(|it| it.ports == 1).for_each(|it| it.assert_fails(warmed_up()));
-}
-
-#[test]
-fn no_number_of_hosts_lets_a_stranger_keep_the_replies_of_a_player_who_knows_its_address() {
-    let few_ports = variants(PLAIN.with_hosts(20)).filter(|it| it.ports == 1);
-    few_ports.for_each(|it| it.assert_fails(warmed_up()));
-}
-
-#[test]
-fn survey_of_pauses() {
-    for base in [
-        PLAIN,
-        Attack { helps_for: 400, ..PLAIN },
-        Attack { misleads: true, ..PLAIN },
-        PLAIN.with_hosts(2),
-        PLAIN.with_hosts(3),
-        PLAIN.with_hosts(5),
-        PLAIN.with_hosts(20),
-        Attack { host: SAME_HOST, ..PLAIN },
-    ] {
-        for nat in [OTHER_HOST, (SAME_HOST, 2)] {
-            let all = Vec::from_iter(
-                variants(base.behind_nat(nat.into()))
-                    .filter(|it| it.hosts < 5 || it.ports == 1)
-                    .map(|it| it.run(&mut warmed_up())),
-            );
-            println!(
-                "{:?} hosts {} helps {} mis {} nat {nat:?} pauses {:?}..{:?} missed {:?}",
-                base.host,
-                base.hosts,
-                base.helps_for,
-                base.misleads,
-                all.iter().map(|it| it.0).min(),
-                all.iter().map(|it| it.0).max(),
-                all.iter().map(|it| it.1).max()
-            );
-        }
-    }
 }
 
 #[test]
