@@ -40,6 +40,8 @@ pub struct Attack {
     lead: usize,
     /// The stranger's own.
     host: [u8; 4],
+    /// How many hosts it has, from that one on.
+    hosts: u8,
     /// From how many ports it sends each copy. It takes others every second, unless it has only one.
     ports: u16,
     /// The player's address at the followers, if a NAT makes that another.
@@ -56,6 +58,7 @@ pub const PLAIN: Attack = Attack {
     cut: (true, true),
     lead: 0,
     host: [10, 6, 6, 6],
+    hosts: 1,
     ports: 1,
     nat: None,
     helps_for: 0,
@@ -83,9 +86,11 @@ impl Attack {
         for pass in 0..12 * SECOND {
             let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == victim));
             let first = 100 + if self.ports > 1 { (pass / SECOND) as u16 * self.ports } else { 0 };
-            for (original, port) in sent.iter().flat_map(|it| (0..self.ports).map(move |n| (it, n)))
-            {
-                let from = SocketAddr::from((self.host, first + port));
+            let [a, b, c, d] = self.host;
+            let hosts = (0..self.hosts).map(|nth| [a, b, c, d + nth]);
+            let own = hosts.flat_map(|host| (0..self.ports).map(move |nth| (host, first + nth)));
+            for (original, from) in sent.iter().flat_map(|it| own.clone().map(move |at| (it, at))) {
+                let from = SocketAddr::from(from);
                 *balance.entry(from).or_insert(0) += original.bytes.len();
                 cluster.from_players.push(Datagram { from, ..original.clone() });
             }
@@ -169,6 +174,12 @@ fn a_stranger_on_the_players_own_host_cannot_keep_the_replies_behind_a_cut() {
 #[test]
 fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_port() {
     variants(PLAIN.behind_nat((SAME_HOST, 2).into())).for_each(|it| it.assert_fails(warmed_up()));
+}
+
+#[test]
+fn no_number_of_hosts_lets_a_stranger_keep_the_replies_of_a_player_who_knows_its_address() {
+    let few_ports = variants(Attack { hosts: 20, ..PLAIN }).filter(|it| it.ports == 1);
+    few_ports.for_each(|it| it.assert_fails(warmed_up()));
 }
 
 #[test]
