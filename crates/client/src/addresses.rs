@@ -19,7 +19,7 @@ const INVITATION_LIFE: Duration = Duration::from_millis(400);
 const DOUBT_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Addresses {
-    /// The login's, the last other that proved itself, the one before with the most states, and the
+    /// The first login's, the last other that proved itself, the one before with the most states, and the
     /// latest. Each with its count of states.
     known: [(AddressTag, u32); 4],
     in_use: usize,
@@ -39,6 +39,18 @@ impl Addresses {
             invitations: [None; 2],
             doubts_until: Time(0),
         }
+    }
+
+    /// For a new login, which counts as a move. A stranger may have outrun it, and only an address
+    /// from before can then bring the replies back.
+    pub fn after_login(&self, at_login: AddressTag) -> Addresses {
+        let mut addresses = Addresses::new(at_login);
+        let [(_, at_first), others @ ..] = self.known;
+        if at_first > LEAST_STATES || others.iter().any(|(_, states)| *states >= LEAST_STATES) {
+            addresses.known = self.known;
+            addresses.move_to(at_login);
+        }
+        addresses
     }
 
     #[inline]
@@ -103,10 +115,13 @@ impl Addresses {
     /// The owner says that the next states go to `tag`. Our answer to a challenge does not show that:
     /// it may have been a stranger's, which the owner has seen through.
     pub fn note_move(&mut self, tag: AddressTag, order: (Epoch, u32)) {
-        if order <= self.last_move {
-            return;
+        if order > self.last_move {
+            self.last_move = order;
+            self.move_to(tag);
         }
-        self.last_move = order;
+    }
+
+    fn move_to(&mut self, tag: AddressTag) {
         self.in_use = self.known.iter().position(|(it, _)| *it == tag).unwrap_or_else(|| {
             let [_, last, longest, latest] = &mut self.known;
             if latest.1 >= LEAST_STATES {

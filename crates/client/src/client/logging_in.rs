@@ -148,6 +148,9 @@ impl<G: Game> Client<G> {
                 let mut connection =
                     Connection::new(now, uplink, (route, address), relays, login.round_trip);
                 connection.welcomed_by(from);
+                if let Some(old) = &self.connection {
+                    connection.addresses = old.addresses.after_login(address);
+                }
                 connection.repeats.input_bytes = size_of::<G::Input>() as u64;
                 connection.repeats.is_slowed = self.round_trip.skipped_ticks > 0;
                 self.connection = Some(connection);

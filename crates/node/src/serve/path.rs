@@ -39,7 +39,11 @@ pub(super) fn expected_response<G: Game>(
     address: PlayerAddress,
     key: &Key,
 ) -> u64 {
-    address.tag(key).into_path_response(serving.cx.env.mac((address, key.0, serving.epoch)))
+    address.tag(&serving.cx.env.cluster).into_path_response(serving.cx.env.mac((
+        address,
+        key.0,
+        serving.epoch,
+    )))
 }
 
 /// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
@@ -127,13 +131,11 @@ pub(super) fn handle_duplicate<G: Game>(
     let opened = header.open(packet, &connection.key, size_of::<G::Input>());
     let report = opened.map_err(|_| Dropped::Replayed)?.report;
     if header.probe {
+        let likeness = from.likeness_to_wanted(&serving.cx.env.cluster, &report);
         let path = &mut serving.local(header.slot).path;
         let may_invite = match seeks_relay {
             true => path.take_probe_answer(now),
-            false => {
-                from.likeness_to_wanted(&connection.key, &report) == Likeness::Same
-                    && path.take_invitation(now)
-            }
+            false => likeness == Likeness::Same && path.take_invitation(now),
         };
         if may_invite {
             invite(serving, header.slot, from, &connection.key);
@@ -168,8 +170,8 @@ pub(super) fn reclaim<G: Game>(
     report: &Report,
 ) -> bool {
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
-    let likeness = connection.filter(|it| from != it.address && !header.probe);
-    let likeness = likeness.map(|it| from.likeness_to_wanted(&it.key, report));
+    let is_elsewhere = connection.is_some_and(|it| from != it.address) && !header.probe;
+    let likeness = is_elsewhere.then(|| from.likeness_to_wanted(&serving.cx.env.cluster, report));
     // Someone on the client's own host could otherwise undo each return with an old answer.
     let has_returned = serving.local(header.slot).path.has_just_returned(now);
     let is_wanted = match (likeness, from.carrier) {
@@ -227,7 +229,7 @@ fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress
     if let Some(connection) = serving.session(slot).connection
         && let Some(number) = serving.local(slot).hot.next_packet_number()
     {
-        let notice = Notice::Moved(address.tag(&connection.key), (serving.epoch, number));
+        let notice = Notice::Moved(address.tag(&serving.cx.env.cluster), (serving.epoch, number));
         serving.notify_when_committed(Some(connection), &notice);
     }
 }

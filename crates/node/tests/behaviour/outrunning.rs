@@ -202,6 +202,24 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_who_has_moved_since_its_login(
 }
 
 #[test]
+fn a_stranger_cannot_keep_the_replies_of_a_player_who_has_logged_in_again_from_elsewhere() {
+    for attack in variants(PLAIN).filter(|it| it.ports == 1) {
+        let mut cluster = warmed_up();
+        for host in 1..5 {
+            // It is away for longer than a connection lasts.
+            let mut player = cluster.players.remove(0);
+            (0..7).for_each(|_| cluster.run(100));
+            player.address = ([10, 7, 7, host], 1).into();
+            cluster.players.insert(0, player);
+            (0..3).for_each(|_| cluster.run(100));
+        }
+        assert_eq!(cluster.count(Count::Logins), 6);
+        cluster.to_strangers.clear();
+        attack.assert_fails(cluster);
+    }
+}
+
+#[test]
 fn a_stranger_cannot_keep_the_replies_by_outrunning_the_invitations_too() {
     variants(Attack { misleads: true, ..PLAIN }).for_each(|it| it.assert_fails(warmed_up()));
 }

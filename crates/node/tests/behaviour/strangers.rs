@@ -77,19 +77,19 @@ fn only_a_new_login() -> impl FnMut(&mut Vec<Datagram>) {
     }
 }
 
-/// There is no cut. The player loses 300 ms of its replies once, and `copiers` outrun all its packets
+/// There is no cut. The player loses its replies for a `gap` of passes, and `copiers` outrun all its packets
 /// and pass back all but states. The followers see the player at `nat`. Returns its longest pause.
-fn play_outrun(cluster: &mut Cluster, copiers: &[SocketAddr], nat: SocketAddr) -> u32 {
+fn play_outrun(cluster: &mut Cluster, copiers: &[SocketAddr], nat: SocketAddr, gap: u32) -> u32 {
     let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
     let mut pass = 0;
-    play(cluster, 8 * SECOND, NO_CUT, |sent, arrived| {
+    play(cluster, gap + 8 * SECOND, NO_CUT, |sent, arrived| {
         for it in std::mem::take(sent) {
             sent.extend(copiers.iter().map(|from| Datagram { from: *from, ..it.clone() }));
             sent.push(Datagram { from: if it.to == leader { victim } else { nat }, ..it });
         }
         pass += 1;
         arrived.retain(|it| match it.to == victim || it.to == nat {
-            true => pass > 30,
+            true => pass > gap,
             false => !is(Kind::State, it),
         });
         arrived.iter_mut().for_each(|it| it.to = victim);
@@ -127,7 +127,7 @@ fn a_stranger_cannot_search_for_an_address_that_passes_for_a_players() {
     let first = search(2, host);
     let twins = Vec::from_iter([first, search(3, first)].into_iter().flatten());
     play(&mut cluster, 2 * SECOND, NO_CUT, |_, _| {});
-    assert_short(play_outrun(&mut cluster, &twins, victim));
+    assert_short(play_outrun(&mut cluster, &twins, victim, 30));
     assert_eq!(host, None);
 }
 
@@ -137,8 +137,23 @@ fn no_nat_lets_a_stranger_keep_the_replies_without_a_cut() {
     for nat in [(own, 1), (own, 2), ([10, 7, 7, 7], 1)] {
         for (host, ports) in [(own, 1), (own, 8), ([10, 6, 6, 6], 1), ([10, 6, 6, 6], 8)] {
             let copiers = Vec::from_iter((100..100 + ports).map(|port| (host, port).into()));
-            let pause = play_outrun(&mut warmed_up(), &copiers, nat.into());
+            let pause = play_outrun(&mut warmed_up(), &copiers, nat.into(), 30);
             assert!(pause <= 2 * SECOND, "a pause of {pause} passes with {nat:?} and {copiers:?}");
+        }
+    }
+}
+
+/// After a second of silence the player logs in again, and the new connection is at the stranger's address.
+#[test]
+fn a_stranger_who_outruns_a_later_login_cannot_keep_the_replies() {
+    let own = [10, 0, 0, 0];
+    for nat in [(own, 1), (own, 2), ([10, 7, 7, 7], 1)] {
+        for (host, ports) in [(own, 1), (own, 8), ([10, 6, 6, 6], 1), ([10, 6, 6, 6], 8)] {
+            let copiers = Vec::from_iter((100..100 + ports).map(|port| (host, port).into()));
+            for gap in [65, 115, 220, 700] {
+                let pause = play_outrun(&mut warmed_up(), &copiers, nat.into(), gap);
+                assert!(pause <= gap + SECOND, "{pause} passes, with {gap}, {nat:?}, {copiers:?}");
+            }
         }
     }
 }
