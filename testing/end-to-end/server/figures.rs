@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use surefoot_game::{SessionId, WorldTime};
 use surefoot_server::api::{Figure, TokenRequest};
@@ -16,7 +17,7 @@ use crate::rig::Rig;
 use crate::views::{Running, view_of};
 use crate::wait_until;
 
-fn now() -> WorldTime {
+pub fn now() -> WorldTime {
     WorldTime::from_unix_ms(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
 }
 
@@ -75,7 +76,7 @@ impl Scene {
 }
 
 /// It has the number of a player.
-fn wolf(x: i64) -> Figure {
+pub fn wolf(x: i64) -> Figure {
     Figure { id: 1, position_mm: [x, 0, -7], appearance: *b"grey fur", visibility: 0 }
 }
 
@@ -93,6 +94,18 @@ fn figures_outlast_a_server_and_a_view_server_and_vanish_with_their_source() {
     scene.until_seen("a new view server has it", Some(&[wolf(3)]), [&[wolf(3)]; 3]);
     scene.until_seen("it vanishes", None, [&[]; 3]);
     scene.until_seen("it is back", Some(&[wolf(4)]), [&[wolf(4)]; 3]);
+}
+
+#[test]
+fn a_server_that_is_cut_off_refuses_a_list_unless_a_view_server_still_asks_it() {
+    let rig = Rig::started(3);
+    let source = rig.admin(0).figure_source("wolves");
+    let show = || source.show(now(), vec![wolf(1)]);
+    wait_until("it takes a list", || show().is_ok());
+    [1, 2].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    wait_until("it refuses", || show().is_err_and(|it| it.to_string().contains("cut off")));
+    let _view = start_view(&rig);
+    wait_until("it takes a list again", || show().is_ok());
 }
 
 #[test]

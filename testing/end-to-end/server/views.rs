@@ -1,7 +1,9 @@
 //! `surefoot view` from outside: its secret, its place in a token, and who is near a point.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::thread;
 use std::time::Duration;
 
 use reqwest::blocking::Client;
@@ -14,6 +16,7 @@ use surefoot_wire::Secret;
 
 use crate::brittle_game::brittle;
 use crate::crowd::Crowd;
+use crate::figures::{now, wolf};
 use crate::patches::{UPGRADED, patch};
 use crate::player::Player;
 use crate::rig::{Rig, run};
@@ -168,7 +171,7 @@ fn a_view_server_whose_seed_is_gone_forgets_no_server_in_a_long_silence() {
     let _running = serving(&rig, 0, &[]);
     stop_the_seed(&mut rig);
     (1..4).for_each(|server| rig.signal(server, Signal::STOP));
-    std::thread::sleep(Duration::from_secs(13));
+    thread::sleep(Duration::from_secs(13));
     assert_eq!(ask_near(&rig, 0, ""), Some((503, 0)));
     (1..4).for_each(|server| rig.signal(server, Signal::CONT));
     wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
@@ -200,6 +203,69 @@ fn who_is_near_is_refused_while_shards_are_unknown_unless_a_part_is_asked_for() 
     rig.kill(2);
     wait_until("it says so", || matches!(ask_near(&rig, 0, "&partial=true"), Some((200, 1..32))));
     assert_eq!(ask_near(&rig, 0, ""), Some((503, 0)));
+}
+
+/// Returns another address for `server`, at which only other servers get an answer.
+fn open_only_to_servers(server: SocketAddr) -> SocketAddr {
+    let pump = |mut from: TcpStream, mut to: TcpStream| {
+        io::copy(&mut from, &mut to).and_then(|_| to.shutdown(Shutdown::Both))
+    };
+    let serve = move |mut near: TcpStream| -> io::Result<()> {
+        let (mut head, mut byte) = (Vec::new(), [0]);
+        while !head.ends_with(b"\r\n\r\n") {
+            near.read_exact(&mut byte)?;
+            head.extend(byte);
+        }
+        if !String::from_utf8_lossy(&head).contains("surefoot-server:") {
+            return io::copy(&mut near, &mut io::sink()).map(drop);
+        }
+        let mut far = TcpStream::connect(server)?;
+        [&near, &far].into_iter().try_for_each(|it| it.set_nodelay(true))?;
+        far.write_all(&head)?;
+        let (from, to) = (near.try_clone()?, far.try_clone()?);
+        thread::spawn(move || pump(from, to));
+        pump(far, near)
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|near| _ = thread::spawn(move || serve(near)));
+    });
+    address
+}
+
+#[test]
+fn a_view_server_that_cannot_reach_a_server_has_its_players_and_figures_by_way_of_another() {
+    let mut rig = Rig::new(3);
+    rig.configs[2].admin.advertise = Some(open_only_to_servers(rig.configs[2].admin.bind));
+    rig.start_all();
+    let led = || rig.admin(2).status().unwrap().shards.into_iter().filter_map(|it| it.leader);
+    wait_until("it leads a shard", || led().any(|it| it.server.0 == 2));
+    let _running = serving(&rig, 0, &[]);
+
+    let (source, http) = (rig.admin(2).figure_source("wolves"), Client::builder().no_proxy());
+    let (http, url) = (http.build().unwrap(), format!("http://{}/metrics", address(0)));
+    wait_until("it has the figure", || {
+        source.show(now(), vec![wolf(1)]).ok();
+        http.get(&url).send().unwrap().text().unwrap().contains("\nsurefoot_view_figures 1\n")
+    });
+}
+
+#[test]
+fn a_server_passes_a_view_servers_request_on_to_nobody_outside_the_cluster() {
+    let (rig, outsider) = (Rig::started(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}/internal/v1/view-game", rig.configs[0].admin.bind);
+    let status = |to: SocketAddr, secret: &Secret| {
+        let request = Client::builder().no_proxy().build().unwrap().get(&url);
+        let request = request.header("surefoot-forward-to", to.to_string());
+        request.bearer_auth(secret.reveal()).send().unwrap().status()
+    };
+    let (member, secret) = (rig.configs[1].admin.bind, &rig.secrets.views[0]);
+    wait_until("a member answers", || status(member, secret) == 200);
+    assert_eq!(status(member, &rig.secrets.figures[0]), 401);
+    assert_eq!(status(outsider.local_addr().unwrap(), secret), 503);
+    outsider.set_nonblocking(true).unwrap();
+    assert!(outsider.accept().is_err());
 }
 
 #[test]

@@ -7,11 +7,13 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use surefoot_game::{Presence, SessionId, Tick, WorldTime};
+use surefoot_node::status::Condition;
 use surefoot_service::file::decode_text;
 use surefoot_view::{BadList, FigureList};
 
 use super::{Answer, Refusal, Shared, bearer};
 use crate::api::{Figure, FiguresRequest, Now};
+use crate::hub::Hub;
 
 /// Show a source's figures in views, in place of its last ones.
 ///
@@ -23,6 +25,10 @@ use crate::api::{Figure, FiguresRequest, Now};
         (status = 507, description = "This server holds too many figures or sources: try another")))]
 pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
     let FiguresRequest { source, world_time: time, figures } = parse(&body)?;
+    // A success would keep the source here, where its figures reach nobody.
+    if hub.views.live().is_empty() && is_cut_off(&hub).await {
+        return Err(Refusal::unavailable("this server is cut off from the others: ask another"));
+    }
     let presence = |Figure { id, position_mm, appearance, visibility }| Presence {
         session: SessionId(id),
         tick: Tick(time.0),
@@ -34,6 +40,13 @@ pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
     let world_time = WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?);
     hub.views.figures.lock().put(hub.views.now(), world_time, list).map_err(refusal)?;
     Ok(Json(Now { world_time }))
+}
+
+/// It goes by a recent status, so that no number of lists keeps the workers busy.
+async fn is_cut_off(hub: &Hub) -> bool {
+    let servers = hub.recent_servers().await.unwrap_or_default();
+    let mut own = servers.iter().filter(|it| it.member.id == hub.me.id).flat_map(|it| &it.loads);
+    own.any(|it| it.condition == Condition::CutOffFromPeers)
 }
 
 fn parse(body: &[u8]) -> Answer<FiguresRequest> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::body::Bytes;
+use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use surefoot_game::Time;
 use surefoot_service::Failures;
@@ -24,12 +25,14 @@ use super::bearings::Bearings;
 use super::board::Board;
 use super::figures::{Indexer, start_indexer};
 use super::rewind::Rewinder;
-use crate::http::view_feed::{Asker, Builds, FIGURES_PATH, FRAME_PATH, GAME_PATH, ServedGame};
+use crate::http::view_feed::{
+    Asker, Builds, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, PATIENCE, ServedGame,
+};
 use crate::origin::Origin;
 
-/// A dead machine closes no connection.
-const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// While a server is asked by way of another, the direct way is tried this often.
+const TRY_DIRECT_EVERY: Duration = Duration::from_secs(2);
 /// The servers' frames of one round come within about this of each other.
 pub const GATHER: Duration = Duration::from_millis(5);
 /// A server that frames leave out, and that none has named for this long, has left the cluster.
@@ -43,6 +46,15 @@ pub struct Feed {
     builds: Builds,
     http: Client,
     scheme: &'static str,
+    /// The last server that has given a frame directly.
+    within_reach: Arc<Mutex<Option<SocketAddr>>>,
+}
+
+/// How one server is asked.
+struct Way {
+    server: SocketAddr,
+    /// The server that passes the requests on, while there is no direct way.
+    via: Mutex<Option<SocketAddr>>,
 }
 
 /// What a server has answered.
@@ -62,7 +74,14 @@ impl Feed {
     ) -> Result<Feed> {
         let builder = crate::http::client(ca).context("bad --ca")?.timeout(PATIENCE);
         let scheme = if ca.is_some() { "https" } else { "http" };
-        Ok(Feed { board, seeds, builds, http: builder.build()?, scheme })
+        Ok(Feed {
+            board,
+            seeds,
+            builds,
+            http: builder.build()?,
+            scheme,
+            within_reach: Arc::default(),
+        })
     }
 
     /// Waits for any server to answer, and keeps to its origin. Fails if a seed refuses the secret.
@@ -159,24 +178,44 @@ impl Feed {
     }
 
     async fn keep_asking(self, server: SocketAddr, frames: Sender<Heard>, to: Indexer) {
-        let (server, (announce, announced)) = (server.to_string(), watch::channel(Revision(0)));
-        tokio::join!(
-            self.keep_asking_for_frames(&server, frames, announce),
-            self.keep_asking_for_figures(&server, announced, to),
-        );
+        let (way, (announce, announced)) =
+            (Way { server, via: None.into() }, watch::channel(Revision(0)));
+        let asking = async {
+            tokio::join!(
+                self.keep_asking_for_frames(&way, frames, announce),
+                self.keep_asking_for_figures(&way, announced, to),
+            )
+        };
+        tokio::select! {
+            _ = asking => {}
+            () = self.keep_trying_directly(&way) => {}
+        }
+    }
+
+    /// It runs beside the frames, which a try that fails would hold up for longer than servers wait.
+    async fn keep_trying_directly(&self, way: &Way) {
+        loop {
+            sleep(TRY_DIRECT_EVERY).await;
+            let is_detour = way.via.lock().is_some();
+            if is_detour && self.served_game(&way.server.to_string()).await.is_ok() {
+                *way.via.lock() = None;
+            }
+        }
     }
 
     /// Asks only once a frame has `announced` news, so a game without figures never does.
     async fn keep_asking_for_figures(
         &self,
-        server: &str,
+        way: &Way,
         mut announced: watch::Receiver<Revision>,
         indexer: Indexer,
     ) {
         let (mut heard, mut failures) = (Revision::default(), Failures::default());
         while announced.wait_for(|it| it.is_news_since(heard)).await.is_ok() {
             let hear = async {
-                let (asked_at, bytes) = self.fetch(server, FIGURES_PATH, heard).await?;
+                let via = *way.via.lock();
+                let request = self.get_by_way_of(via, way.server, FIGURES_PATH);
+                let (asked_at, bytes) = self.fetch(request, heard).await?;
                 let news = FigureNews::read(&bytes).context("they cannot be read")?;
                 let revision = news.revision;
                 indexer.try_send((asked_at, news)).context("too many wait to be indexed")?;
@@ -188,7 +227,7 @@ impl Feed {
                     failures.clear();
                 }
                 Err(error) if failures.is_new(&error) => {
-                    tracing::warn!(server, "no figures: {error:#}");
+                    tracing::warn!(server = %way.server, "no figures: {error:#}");
                 }
                 Err(_) => {}
             }
@@ -199,24 +238,35 @@ impl Feed {
 
     async fn keep_asking_for_frames(
         &self,
-        server: &str,
+        way: &Way,
         frames: Sender<Heard>,
         announce: watch::Sender<Revision>,
     ) {
         let mut failures = Failures::default();
         while !frames.is_closed() {
-            match self.ask(server, false).await {
+            let (server, via) = (way.server, *way.via.lock());
+            let heard = match via {
+                None => self.ask(&server.to_string(), false).await,
+                Some(_) => self.fetch_frame(self.get_by_way_of(via, server, FRAME_PATH)).await,
+            };
+            match heard {
                 Ok(heard) => {
                     failures.clear();
                     if let Heard::Frame(_, frame) = &heard {
                         announce.send_replace(frame.figures);
+                        if via.is_none() {
+                            *self.within_reach.lock() = Some(server);
+                        }
                     }
                     frames.send(heard).await.ok();
                 }
                 Err(error) => {
-                    if failures.is_new(&error) {
-                        tracing::warn!(server, "no frames: {error:#}");
+                    if via.is_none() && failures.is_new(&error) {
+                        tracing::warn!(%server, "no frames: {error:#}");
                     }
+                    // A server that refuses is within reach, and would refuse by any way.
+                    let other = self.within_reach.lock().filter(|it| *it != server);
+                    *way.via.lock() = other.filter(|_| via.is_none() && is_unanswered(&error));
                     sleep(RETRY_AFTER).await;
                 }
             }
@@ -225,33 +275,42 @@ impl Feed {
 
     /// Asks for one frame, and if that is refused, for the server's origin.
     async fn ask(&self, server: &str, is_seed: bool) -> Result<Heard> {
-        match self.fetch(server, FRAME_PATH, Revision::default()).await {
-            Ok((asked_at, bytes)) => {
-                Ok(Heard::Frame(asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
-            }
+        match self.fetch_frame(self.get(server, FRAME_PATH)).await {
             Err(error) if !is_unanswered(&error) => {
                 let game = self.served_game(server).await.map_err(reqwest::Error::without_url)?;
                 let (bearings, theirs) = (self.board.bearings.lock(), game.origin());
                 ensure!(bearings.origin != Some(theirs) && bearings.admit(theirs, is_seed), error);
                 Ok(Heard::Successor(game))
             }
-            Err(error) => Err(error),
+            heard => heard,
         }
     }
 
-    async fn fetch(&self, server: &str, path: &str, heard: Revision) -> Result<(Time, Bytes)> {
+    async fn fetch_frame(&self, request: RequestBuilder) -> Result<Heard> {
+        let (asked_at, bytes) = self.fetch(request, Revision::default()).await?;
+        Ok(Heard::Frame(asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+    }
+
+    async fn fetch(&self, request: RequestBuilder, heard: Revision) -> Result<(Time, Bytes)> {
         let (ViewServer { players, players_ipv6, admin }, asked_at) =
             (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
         let asker = Asker { players, players_ipv6, admin, barred, heard: heard.0 };
         let origin = self.board.bearings.lock().origin.map(Origin::headers);
-        let request = self.get(server, path).headers(origin.expect("it has joined")).query(&asker);
+        let request = request.headers(origin.expect("it has joined")).query(&asker);
         let answer = request.send().await.and_then(Response::error_for_status);
         let answer = answer.map_err(reqwest::Error::without_url)?;
         ensure!(Origin::of(answer.headers()).is_some(), "it runs an earlier release");
         let bytes = answer.bytes().await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok((asked_at, bytes))
+    }
+
+    fn get_by_way_of(&self, via: Option<SocketAddr>, to: SocketAddr, path: &str) -> RequestBuilder {
+        match via {
+            None => self.get(&to.to_string(), path),
+            Some(via) => self.get(&via.to_string(), path).header(FORWARD_TO, to.to_string()),
+        }
     }
 
     fn get(&self, server: &str, path: &str) -> RequestBuilder {
