@@ -27,6 +27,9 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A backup is overwritten in place during its restore | [`backup-overwritten-in-restore`](bugs/backup-overwritten-in-restore.md) |
 | The quarantine's list has a restored player's old inputs | [`restore-keeps-old-inputs`](bugs/restore-keeps-old-inputs.md) |
 | A row gets ten minutes old across a failover in a backlog | [`backlog-forgotten-at-failover`](bugs/backlog-forgotten-at-failover.md) |
+| Views lack neighbours in a partial partition | [`view-server-cut-from-one`](bugs/view-server-cut-from-one.md) |
+| A source of figures keeps to a server that is cut off | [`source-stays-cut-off`](bugs/source-stays-cut-off.md) |
+| A page that was kicked keeps its gateways' slots | [`ended-page-keeps-slots`](bugs/ended-page-keeps-slots.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
 | The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
 | The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
@@ -38,7 +41,6 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | Outcomes are unknown after a list of 4,096 commands has overflowed | [Mended for restarts](bugs/unknown-after-restarts.md). The rest is [`unknown-after-a-loss`](bugs/unknown-after-a-loss.md) |
 | `adopt-store`'s clock and the store's are both wrong | [`adopted-ahead`](bugs/adopted-ahead.md). Clocks that are behind reuse no tick |
 | `protected` follows a fault by 1.5 s | `surefoot status` now looks for dead servers first. Plain `/v1/status`, and cuts, still lag |
-| Views lack neighbours in a partial partition | They still do. `/v1/near` and rewinds refuse there |
 
 ## Mended by reading
 

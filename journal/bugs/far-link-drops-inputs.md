@@ -28,7 +28,7 @@ A limit of 55 left ticks unplayed at 450 ms, where every input still arrives in 
 
 ## Elsewhere
 
-A client holds at most 235 unconfirmed inputs, so no round trip of over 2.3 s can be played in full. One that rises by a second during play still [drops inputs](longer-path-drops-inputs.md).
+A client holds at most 235 unconfirmed inputs, so no round trip of over 2.3 s can be played in full. One that rises by a second during play [had a cause of its own](longer-path-drops-inputs.md).
 
 ## Tests
 

@@ -1,33 +1,37 @@
 # `longer-path-drops-inputs`
 
-Open. If a player's round trip rises by a second or more, all its inputs are dropped for about 10 s, with a correction at nearly every state.
+Mended. If a player's round trip rose by a second or more, all its inputs were dropped for about 10 s, with a correction at nearly every state.
 
-A tester, a model, found it with real processes, while attacking the fix for [`far-link-drops-inputs`](far-link-drops-inputs.md). It is older than that fix. It takes a change of path, or a modem's queue that fills and stays full.
+A tester, a model, found it with real processes, while attacking the fix for [`far-link-drops-inputs`](far-link-drops-inputs.md). It takes a change of path, or a modem's queue that fills and stays full.
 
-## How it shows
+## How it showed
 
-Four players' round trips rise for good from 50 ms to 1.2 s, with no loss. For the next 10 s nearly every step is a filler, and each player is corrected about 800 times. Then they play well. A rise of 1 s cost 860 inputs, and one of 700 ms none.
-
-Runs that showed it: 2 of 2, and 1 of 1 with the earlier build. The control, with 1.2 s from the login on, passed, though one of its players had 78 fillers before the judged seconds, for a reason that is not known.
-
-## The promise
-
-T2: "On a clean link, at least 95% of inputs get a state of their own, none is dropped". The rise itself must cost some inputs, but not ten seconds of them.
+Four players' round trips rose for good from 50 ms to 1.2 s, with no loss. For the next 10 s nearly every step was a filler, and each player was corrected about 800 times, against T2.
 
 ## Cause
 
-It is from reading. `Pace::steer` (`crates/client/src/pace.rs`) takes all delay beyond the least round trip for a queue, and will not make up for it. `Pace::restart` also uses the least. That creeps up by only a tenth of the time that passes (`crates/client/src/round_trip.rs`), so a second takes 10 s, even while every input comes too late.
+`Pace::steer` (`crates/client/src/pace.rs`) takes all delay beyond the least round trip for a queue, and will not make up for it. The least creeps up by a tenth of the time that passes, so a second took 10 s, even while every input came too late.
+
+## Fix
+
+If every spare over 50 ticks has been above 40, and fillers have taken ticks meanwhile, the client leaps until its spare is 40. It does not while the owner says that it is overloaded.
+
+| Fillers from 3 s after the rise, in the node's test cluster | 860 ms | 920 ms | 1 s | 1.2 s | 1.4 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0 | 154 | 269 | 649 | 676 |
+| After | 0 | 0 | 0 | 0 | 0 |
+
+The first proposal was to take the present round trip for the least. It was not built: the least also sets how far a client spaces its packets, and one behind a full queue would have gone back from 10 a second to 100.
+For the same doubt the leap stops at 40, and not at 15. If the delay is a queue that drains, the client has less to wait out.
 
 ## Elsewhere
 
-A rise that lasts 6 s cost about 570 inputs.
+`Pace::restart` also goes by the least round trip. If that leaves a client too late, the same rule catches it.
 
-## Proposed cure
+## Tests
 
-Once fillers have taken every tick for over a round trip, while states show that the owner hears the client and is not overloaded, take the present round trip for the least.
+In the node's `long_links`, `no_input_is_dropped_from_three_seconds_after_a_round_trip_has_risen_for_good` failed before. `a_client_that_has_made_up_for_a_queue_loses_nothing_when_that_drains` guards the fix.
 
-Nothing has been tried. A client measures a round trip only by inputs that a state confirms, and a queue that fills looks the same at first.
+## Cost
 
-## Test
-
-The node's `known_issues::no_input_is_dropped_from_three_seconds_after_a_round_trip_has_risen_for_good` is expected to fail.
+The rise itself still costs inputs for a round trip and half a second. A client goes on sending ten packets a second until the least has crept up to half of the new round trip. A prompt reply takes two more comparisons in the client, and none in a server.

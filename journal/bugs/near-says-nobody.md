@@ -26,7 +26,7 @@ But the other shards' parts are still of the old division, or have not come yet.
 
 ## Elsewhere
 
-A shard that has been silent for 2 s counts as lacking too, and so does one whose server divides the world differently in a partial partition.
+A shard that has been silent for 2 s counts as lacking too, and so does one whose server divides the world differently in a [partial partition](view-server-cut-from-one.md).
 
 ## Tests
 

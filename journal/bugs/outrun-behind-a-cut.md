@@ -13,7 +13,7 @@ In the node's test cluster, the player waited for all 12 s of the attack, and th
 ## Cause
 
 Only an original from the session's own address gave a copy away. In the first case none reaches the leader, so the stranger's address becomes the session's own. In the second the player's never was, at the followers.
-So they dropped its probes as replays, and it was not [invited](../decisions/carrying.md#two-more-holes). The stranger then outran each new login too.
+So they dropped its probes as replays, and it was not [invited](../decisions/carrying.md#two-more-holes). The stranger then outran each new login too, which is [mended by itself](outrun-later-login.md).
 
 ## Fix
 
@@ -33,8 +33,8 @@ All in the node's `outrunning` failed before, but for the one with replays of an
 
 ## What is left
 
-- A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a login that the stranger does not outrun.
-  `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail. [No search can end this](#why-trying-each-address-is-no-cure).
+- A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until the cut or the attack ends.
+  `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail. [No search can end this](#why-trying-each-address-is-no-cure), and [one was tried](#the-search-that-was-tried).
 - By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. Those look just like true moves, and a longer memory takes only more addresses.
   While a stranger hands on a state in every 120 ms, the client does not search. It has no pause then either, and searches once that ends.
 - By reading: the client still judges a challenge by 24 bits of its tag. Behind a cut, its answers show a stranger which addresses match those, at some dozens of tries a second.
@@ -46,13 +46,31 @@ A client could try each invitation in turn, and keep the one by which states com
 Each invitation is sealed by the leader, and the stranger hands its own on with the follower's address as their source. So with *n* addresses of the stranger's, neither side can tell which of *n* + 1 to try first.
 A try takes a round trip and a wait for states, and the stranger can hand on states for as long as it takes to be believed. A few dozen addresses outlast 2 s, and it can take new ones as the old are ruled out.
 
-A search would stop only a stranger with few hosts. It would also have to let an address that the client has never named take the replies against the originals, which [the attack](#the-attack) showed to be a hole without any cut. So it has not been built.
+A search would stop only a stranger with few hosts. It would also have to let an address that the client has never named take the replies against the originals, which [the attack](#the-attack) showed to be a hole without any cut.
 
 What can tell the two apart is knowledge from before the attack. A client could repeat its Join by way of each follower while all is well, and keep the tags of those Welcomes. That has not been tried.
 It would triple the handshakes of every login, and would not help against a stranger who is there from the start, or after the followers or the NAT's choice have changed.
 It would not pass the open test either, whose NAT shows the followers its other host only from the first packet of the attack. Nobody can have learnt that address before.
 
 Sending the states to every address that delivers a packet is no cure, for the same reason. The stranger answers each of its own challenges by way of the client, and has more addresses than any limit allows.
+
+### The search that was tried
+
+A model built it, in the commit "Try a search among the addresses at which followers see a client", and the next one takes it back.
+A follower told each sender of a Probe its own tag, in a new kind of packet: eight addresses in 200 ms, and two of one host. After each lap of its proven addresses, the client asked for one of those, host by host.
+
+| The stranger has | The longest pause, over 24 or 48 variants of cut, lead, ports and replays |
+| --- | --- |
+| One host | 0.8 to 6.2 s. The open test passed |
+| Two hosts | 2.1 to 7.4 s |
+| Three hosts | 3.1 s to all 12 s |
+| Five or twenty hosts | All 12 s |
+| Ports on the player's own host | 0.3 s to all 12 s |
+
+It also harmed players who are defended today. With no cut, a gap of 0.9 s in the replies made a pause of 0.91 s without the search, and of up to 2.09 s with it, because the client asked for the stranger's address.
+
+No better search exists within X3, which allows a session 133 replies and notices a second. The servers cannot tell a stranger with *n* addresses from a player who floods from them, so that limit holds here too.
+In T3's 2 s they can send to 266 addresses at most, and all *n* + 1 look alike to them. The player's own is among those with a chance of at most 266 in *n* + 1, and one IPv6 subnet has all the addresses that it takes.
 
 ## Cost
 
