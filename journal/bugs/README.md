@@ -246,7 +246,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
 | [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Mended |
 | [`storm-lowers-limit`](storm-lowers-limit.md) | Open |
-| [`longer-path-drops-inputs`](longer-path-drops-inputs.md) | Open |
+| [`longer-path-drops-inputs`](longer-path-drops-inputs.md) | Mended |
 | [`slow-lossy-leader-stays`](slow-lossy-leader-stays.md) | Open |
 | [`queue-delays-carrier`](queue-delays-carrier.md) | Mended |
 
@@ -366,6 +366,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`step-misdates-frames`](step-misdates-frames.md) | Mended |
 | [`token-names-one-zone`](token-names-one-zone.md) | Mended |
 | [`way-back-blinds-views`](way-back-blinds-views.md) | Mended |
+| [`ended-page-keeps-slots`](ended-page-keeps-slots.md) | Mended |
+| [`outrun-later-login`](outrun-later-login.md) | Mended |
+| [`source-stays-cut-off`](source-stays-cut-off.md) | Mended |
+| [`view-server-cut-from-one`](view-server-cut-from-one.md) | Mended |
 
 ## Found before `9f52cbd2`
 
