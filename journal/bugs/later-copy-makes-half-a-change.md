@@ -1,32 +1,23 @@
 # `later-copy-makes-half-a-change`
 
-Mended. If the store went back, and its later copy was then brought back, half of an unconfirmed change of several facts could be made.
+Open. If the store goes back and takes more changes, and its later copy is then brought back or merged, half of an unconfirmed change of several facts can be made.
 
-A tester, a model, found it with real processes. It was what the fix of [`repair-makes-half-a-change`](repair-makes-half-a-change.md) had left.
+A tester, a model, found it with real processes. It is what the fix of [`repair-makes-half-a-change`](repair-makes-half-a-change.md) has left.
 
-## How it showed
+## How it shows
 
-A request puts `x` and `y` by `if_revision`, reaches the store, and gets 503. The store comes back from a copy without it, and a put of `x` by the same `if_revision` gets 200. The store's first disk is then brought back. `y` had the first request's value, and `x` did not, in 3 runs of 3.
+A request puts `x` and `y` by `if_revision`, reaches the store, and gets 503. The store comes back from a copy without it, and a put of `x` by the same `if_revision` gets 200. The store's first disk is then brought back. `y` has the first request's value, and `x` does not, in 3 runs of 3.
 
 ## Cause
 
-`Mirror::take_record` (crates/store/src/facts/mirror.rs) took a record whose revision was in a gap that the mirror itself knew of.
+Two copies of the log are joined name by name, and nothing says whether a change that only one has was confirmed.
 
-## Fix
+## What has been tried
 
-A gap is now marked **void** if its writer has heard so many servers, each [running since the log's end](void-gap-drops-confirmed.md), that any confirmed change has a witness among them. A mirror sets the records of a void gap aside, and its repair removes them and puts its own back. A mirror whose log ends in one reads the store anew, even if it was a witness.
+A gap was marked **void** if its writer had heard so many servers that any confirmed change had a witness among them. Mirrors and merges then removed the records in it. That mended this bug, but a wrong mark destroys confirmed changes, and testers found two ways to one: [`void-gap-drops-confirmed`](void-gap-drops-confirmed.md) and [`split-store-voids-facts`](split-store-voids-facts.md).
 
-To drop the records of every gap was rejected. A writer may have heard no witness, or only old disks, and the later copy may then be the last with a confirmed change.
+To ask the peers again just before the mark would still miss a change that is being confirmed in the other copy, and witnesses that have been retired. A sound mark needs those who are asked to promise that they will witness nothing earlier. So it was taken back: half of a refused change is milder than a lost one.
 
-## Elsewhere
+## Test
 
-`merge-store`, in either direction, and a server that was one of too few witnesses go by the same marker.
-A gap that is not void is still taken name by name, since it cannot be known whether its changes were confirmed. So is one in which the later copy has purged deletions, or accepted a loss.
-
-## Tests
-
-`a_later_copy_that_comes_back_brings_no_part_of_a_change_in_a_void_gap` and the two after it, in `crates/store/tests/stores/facts_given_up.rs`. [The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) shows that servers do mark such a gap.
-
-## Cost
-
-None on a change's path. The marker is a deletion, as before, so no format changes.
+`a_later_copy_that_comes_back_brings_no_part_of_an_unconfirmed_change`, in `crates/store/tests/stores/facts_given_up.rs`, and [the tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) are expected to fail.

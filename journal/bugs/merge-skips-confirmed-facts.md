@@ -10,7 +10,7 @@ Of three servers, 1 and 2 confirm `door` while 3 is frozen. Server 1 crashes, 2 
 
 ## Cause
 
-The merge's mirror borrows the other copy's facts, and had been nobody's witness. So it gave them all up at the gap in the player store's log, although that gap was not void.
+The merge's mirror borrows the other copy's facts, and had been nobody's witness. So it gave them all up at the gap in the player store's log.
 
 ## Fix
 

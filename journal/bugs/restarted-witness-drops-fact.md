@@ -10,7 +10,7 @@ Of three servers, 1 and 2 confirm `door` while 3 is frozen. Server 1 restarts on
 
 ## Cause
 
-At a gap that is not void, a mirror kept only what its process had helped to confirm. It took everything else for unconfirmed, with no evidence.
+At a gap in the log, a mirror kept only what its process had helped to confirm. It took everything else for unconfirmed, with no evidence.
 
 ## Fix
 
@@ -19,7 +19,7 @@ The burden is turned round, in `Mirror` itself. All that a mirror has read or bo
 | Option | Why not |
 | --- | --- |
 | Begin at the position on the server's disk | A server that has only read the change would still drop it |
-| Give changes up only at a void gap | The cut-off writer of [`repair-makes-half-a-change`](repair-makes-half-a-change.md) would put half of its change back more often |
+| Give nothing up | The cut-off writer of [`repair-makes-half-a-change`](repair-makes-half-a-change.md) would put half of its change back |
 
 ## Elsewhere
 
@@ -32,4 +32,4 @@ By reading, a writer can still give up a change that was confirmed when the back
 
 ## Cost
 
-At a gap that is not void, a server that has read an unconfirmed change puts it back name by name, as [a later copy does](later-copy-makes-half-a-change.md).
+At a gap, a server that has read an unconfirmed change puts it back name by name, as [a later copy does](later-copy-makes-half-a-change.md).

@@ -239,8 +239,7 @@ impl Keeper {
             values.extend(BTreeSet::from_iter(refused).into_iter().map(|name| (name, None)));
         }
         if !values.is_empty() || verdicts.iter().any(Result::is_ok) {
-            let is_void = !is_in_doubt && self.hub.facts.is_sure_in(holding.mirror().head().run);
-            values.splice(..0, holding.mirror().gap_marker(is_void).map(|name| (name, None)));
+            values.splice(..0, holding.mirror().gap_marker().map(|name| (name, None)));
         }
         let mut offsets = Vec::new();
         for (Change { edits, .. }, verdict) in changes.iter().zip(&verdicts) {

@@ -91,10 +91,6 @@ pub struct Handle {
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
-    /// The last runs in which this process was.
-    runs: Mutex<Vec<Run>>,
-    /// It was informed in this run by servers among which any confirmed change has a witness that has run on.
-    sure_in: Mutex<Option<Run>>,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
@@ -103,7 +99,7 @@ pub struct Handle {
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, position, saved, saver, witnessed, held) = Default::default();
-    let (informed_in, runs, sure_in, trouble, borrowing) = Default::default();
+    let (informed_in, trouble, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -114,8 +110,6 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         vouched: AtomicU64::new(0),
         held,
         informed_in,
-        runs,
-        sure_in,
         trouble,
         borrowing,
     };
@@ -231,15 +225,11 @@ impl Handle {
         *self.informed_in.lock() == Some(run)
     }
 
-    fn is_sure_in(&self, run: Run) -> bool {
-        *self.sure_in.lock() == Some(run)
-    }
-
     fn seen(&self) -> seen::Seen {
         // The position is read last, so that it takes in all that the others say.
-        let (informed_in, runs) = (*self.informed_in.lock(), self.runs.lock().clone());
+        let informed_in = *self.informed_in.lock();
         let held = *self.held.borrow();
-        seen::Seen { position: self.position.load(Relaxed), held, informed_in, runs }
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in }
     }
 
     fn has_published(&self) -> bool {

@@ -32,7 +32,6 @@ pub(super) const SEEN_WITHIN: Duration = Duration::from_millis(300);
 /// So many peers note a change before it is confirmed, beside the server that has made it.
 pub(super) const WITNESSES: usize = 2;
 pub(super) const SAVED_WITHIN: Duration = Duration::from_millis(200);
-const REMEMBERED_RUNS: usize = 16;
 /// For the changes of which a server is no witness.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
@@ -43,8 +42,6 @@ pub struct Seen {
     pub held: Option<u64>,
     /// Its position takes in every change that was confirmed before this run of the store.
     pub informed_in: Option<Run>,
-    /// The last runs in which its process was informed. What it has witnessed since is in its memory.
-    pub runs: Vec<Run>,
 }
 
 pub fn peers(hub: &Hub) -> Vec<ServerId> {
@@ -81,32 +78,14 @@ pub async fn get_informed(hub: &Hub, run: Run) {
     let is_enough = answers.len() >= peers.len().div_ceil(2)
         && (answers.len() + WITNESSES >= peers.len()
             || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
-    let (ended_in, ours) = (hub.facts.holding().mirror().run_of_last_change(), hub.facts.seen());
-    if is_enough && rules_out_a_change(answers.values().chain([&ours]), ended_in, peers.len() + 1) {
-        *hub.facts.sure_in.lock() = Some(run);
-    }
     if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
         note_informed(hub, run);
     }
 }
 
-/// Whether any change that was confirmed after the log's end has a witness among those `heard`. A process
-/// that began after the run in which the log `ended_in` may have had an old disk, or an empty one.
-fn rules_out_a_change<'a>(
-    heard: impl Iterator<Item = &'a Seen>,
-    ended_in: Option<Run>,
-    members: usize,
-) -> bool {
-    let ran_on = heard.filter(|it| ended_in.is_some_and(|run| it.runs.contains(&run))).count();
-    ran_on + witnesses_among(members) > members
-}
-
 /// A run cannot go back, so this also holds for a process that replaces this one, as at a patch.
 pub(super) fn note_informed(hub: &Hub, run: Run) {
     *hub.facts.informed_in.lock() = Some(run);
-    let mut runs = hub.facts.runs.lock();
-    runs.insert(0, run);
-    runs.truncate(REMEMBERED_RUNS);
     let informed = json!([hub.cluster.id, run, hub.facts.position.load(Relaxed)]);
     process::pass_on(INFORMED_VARIABLE, informed.to_string());
 }
@@ -213,21 +192,6 @@ pub fn keep_saved(hub: &Hub) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_server_that_began_after_the_log_ended_rules_out_nothing_however_often_the_store_restarts()
-    {
-        let since = |first| Seen {
-            position: 0,
-            held: None,
-            informed_in: None,
-            runs: (first..4).map(Run).collect(),
-        };
-        let rules_out =
-            |first| rules_out_a_change([since(1), since(first)].iter(), Some(Run(1)), 3);
-        assert_eq!([1, 2, 3].map(rules_out), [true, false, false]);
-        assert!(!rules_out_a_change([since(1), since(1)].iter(), None, 3));
-    }
 
     #[test]
     fn nobody_waits_for_the_word_of_a_deaf_server() {

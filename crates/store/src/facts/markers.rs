@@ -29,14 +29,12 @@ pub(super) fn fence_prefix(cluster: u64) -> String {
 /// The first change in each run of the store begins with a marker of this name, then the run, and then
 /// where the log had ended. Its writer knew of no change between that position and the marker.
 pub(super) const GAP: &str = "\tgap ";
-/// It comes before that position if its writer has made sure that no change in the gap was confirmed.
-pub(super) const VOID: &str = "void ";
 
-/// The revisions that a record says are in a gap, and whether that is void.
-pub(super) fn gap_of(record: &Record) -> Option<(Range<u64>, bool)> {
+/// The revisions that a record says are in a gap.
+pub(super) fn gap_of(record: &Record) -> Option<Range<u64>> {
     let (_run, rest) = record.name.strip_prefix(GAP)?.split_once(' ')?;
-    let ended_at: u64 = rest.strip_prefix(VOID).unwrap_or(rest).parse().ok()?;
-    Some((ended_at + 1..record.revision, rest.starts_with(VOID)))
+    let ended_at: u64 = rest.parse().ok()?;
+    Some(ended_at + 1..record.revision)
 }
 
 pub(super) fn is_marker(name: &str) -> bool {

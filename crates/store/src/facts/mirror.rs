@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
-use surefoot_node::store::Run;
 
 use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 use super::markers::{
-    ACCEPTED_LOSS, EARLIER_BUILDS_LOSS, Fence, GAP, RENEWED, VOID, fence_prefix, gap_of, is_marker,
+    ACCEPTED_LOSS, EARLIER_BUILDS_LOSS, Fence, GAP, RENEWED, fence_prefix, gap_of, is_marker,
 };
 
 /// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
@@ -33,8 +32,6 @@ pub struct Mirror {
     deletions: BTreeMap<u64, String>,
     /// The names of which the store has lost the last change.
     lost: BTreeSet<String>,
-    /// The positions of the store's records that are in a void gap, which a repair removes.
-    void: Vec<u64>,
     extent: Extent,
     /// Every fact up to this name has been renewed since the accepted loss of this revision.
     renewed: (u64, String),
@@ -122,18 +119,10 @@ impl Mirror {
     }
 
     /// The marker that must go before a change, if that is the first in this run of the store.
-    /// `is_void` says that the log has every change that was confirmed before this run.
-    pub fn gap_marker(&self, is_void: bool) -> Option<String> {
+    pub fn gap_marker(&self) -> Option<String> {
         let prefix = format!("{GAP}{:016x} ", self.head.run.0);
         let is_first = self.markers(prefix.clone()).next().is_none();
-        is_first
-            .then(|| format!("{prefix}{}{}", if is_void { VOID } else { "" }, self.head.position))
-    }
-
-    /// The run in which the log's last change was made, if a marker says so.
-    pub fn run_of_last_change(&self) -> Option<Run> {
-        let (name, _) = self.markers(GAP.into()).max_by_key(|(_, revision)| *revision)?;
-        u64::from_str_radix(name.split(' ').next()?, 16).ok().map(Run)
+        is_first.then(|| format!("{prefix}{}", self.head.position))
     }
 
     /// Its server has been a witness up to `position`, or has found some.
@@ -143,26 +132,7 @@ impl Mirror {
 
     /// Whether the record marks a gap in which this mirror's log ends, with no change that may be confirmed.
     fn is_cut_off_by(&self, record: &Record) -> bool {
-        gap_of(record).is_some_and(|(gap, is_void)| {
-            (is_void || self.vouched < gap.start) && gap.contains(&self.furthest())
-        })
-    }
-
-    /// Takes the changes in void gaps out of the records to apply, and returns their names. A copy of the
-    /// store that has them has come back, and would give those of their facts that have not changed since.
-    fn set_void_aside(&mut self) -> Vec<String> {
-        let gaps = self.by_name.range(GAP.to_owned()..).map_while(|(_, it)| gap_of(&it.record));
-        let mut gaps = Vec::from_iter(gaps.filter(|it| it.1).map(|it| it.0));
-        // A purge or a renewal has removed more from that copy than its records show.
-        let accepted = self.unapplied.iter().find(|it| it.1.name == ACCEPTED_LOSS);
-        let rewritten_at = [self.head.purged, accepted.map_or(0, |it| it.1.revision)];
-        gaps.retain(|gap| !rewritten_at.iter().any(|it| gap.contains(it)));
-        let is_void = |(_, it): &mut (u64, Record)| {
-            !is_marker(&it.name) && gaps.iter().any(|gap| gap.contains(&it.revision))
-        };
-        let void = Vec::from_iter(self.unapplied.extract_if(.., is_void));
-        self.void.extend(void.iter().map(|it| it.0));
-        void.into_iter().map(|it| it.1.name).collect()
+        gap_of(record).is_some_and(|gap| self.vouched < gap.start && gap.contains(&self.furthest()))
     }
 
     fn last_loss(&self) -> u64 {
@@ -259,9 +229,7 @@ impl Mirror {
     pub fn take_own(&mut self, Page { head, records }: Page) -> Vec<String> {
         let last = std::mem::replace(&mut self.head, head);
         let may_have_missed = head.purged > last.purged.max(self.position).max(self.began_at);
-        let voids_its_end = |it| gap_of(it).is_some_and(|gap| gap.1) && self.is_cut_off_by(it);
-        let must_give_up = !self.lost.is_empty() && self.new_loss(&records).is_some()
-            || records.iter().any(|it| voids_its_end(&it.1));
+        let must_give_up = !self.lost.is_empty() && self.new_loss(&records).is_some();
         if head.run != last.run || may_have_missed || must_give_up && self.has_read_all {
             (self.has_read_all, self.unapplied) = (false, Vec::new());
             if std::mem::take(&mut self.position) > 0 {
@@ -287,26 +255,18 @@ impl Mirror {
                 self.extent.purged = 0;
             }
             self.by_name.values_mut().for_each(|held| held.position = None);
-            (self.deletions, self.lost, self.void) = Default::default();
+            (self.deletions, self.lost) = Default::default();
         }
-        // Each has taken the place of the record that the mirror holds.
-        let replaced = self.set_void_aside().into_iter().filter(|it| self.by_name.contains_key(it));
-        self.lost.extend(replaced);
         let records = std::mem::take(&mut self.unapplied).into_iter();
         changed.extend(records.filter_map(|(at, it)| self.take_record(at, it)));
         if is_whole_log {
-            let was_deleted = |name: &String, it: &mut Held| {
-                it.position.is_none()
-                    && it.record.revision <= head.purged
-                    && !self.lost.contains(name)
+            let was_deleted = |_: &String, it: &mut Held| {
+                it.position.is_none() && it.record.revision <= head.purged
             };
             let deleted = self.by_name.extract_if(.., was_deleted);
             changed.extend(deleted.filter_map(|(name, it)| it.record.value.map(|_| name)));
             let absent = self.by_name.iter().filter(|(_, held)| held.position.is_none());
             self.lost.extend(absent.map(|(name, _)| name.clone()));
-        }
-        if self.lost.is_empty() {
-            self.void.clear();
         }
         self.extent.position = self.extent.position.max(head.position);
         self.extent.purged = self.extent.purged.max(head.purged);
@@ -365,8 +325,7 @@ impl Mirror {
     pub fn repair(&self, cluster: u64) -> Append {
         let least = (self.furthest() + 1).saturating_sub(self.lost() as u64);
         let is_last = self.lost() <= PAGE_RECORDS;
-        let mut append = self.append(cluster, least, []);
-        append.removed.extend(&self.void);
+        let append = self.append(cluster, least, []);
         self.purging(append, if is_last { self.extent.purged } else { 0 })
     }
 

@@ -94,9 +94,9 @@ fn nor_does_one_that_learns_of_the_loss_by_a_loan() {
 fn a_server_that_comes_back_puts_back_no_part_of_a_change_that_the_log_has_gone_on_without() {
     for borrows in [false, true] {
         let store = Copy::old();
-        let marker = store.mirror.gap_marker(false).unwrap();
+        let marker = store.mirror.gap_marker().unwrap();
         let store = store.with(6, &[(&marker, None), ("gate", Some(3))]);
-        assert_eq!(store.mirror.gap_marker(false), None);
+        assert_eq!(store.mirror.gap_marker(), None);
         let mut mirror = Copy::lost().mirror;
         if borrows {
             mirror.take_loan(store.mirror.lend_after(mirror.furthest()));
@@ -109,7 +109,7 @@ fn a_server_that_comes_back_puts_back_no_part_of_a_change_that_the_log_has_gone_
 fn but_a_witness_does_put_back_what_may_have_been_confirmed() {
     for borrows in [false, true] {
         let store = Copy::old();
-        let marker = store.mirror.gap_marker(false).unwrap();
+        let marker = store.mirror.gap_marker().unwrap();
         let store = store.with(6, &[(&marker, None), ("ice", Some(3))]);
         let mut mirror = Copy::old().with(2, &[("gate", Some(2))]).mirror;
         mirror.vouch(mirror.furthest());
@@ -123,7 +123,7 @@ fn but_a_witness_does_put_back_what_may_have_been_confirmed() {
 /// Its writer may have heard no witness of what the old copy lacks.
 fn gone_on_after_a_gap() -> Copy {
     let store = Copy::old();
-    let marker = store.mirror.gap_marker(false).unwrap();
+    let marker = store.mirror.gap_marker().unwrap();
     store.with(6, &[(&marker, None), ("ice", Some(3))])
 }
 
@@ -149,44 +149,31 @@ fn and_a_merge_in_either_direction() {
     later().merging(&gone_on_after_a_gap()).unwrap().must_hold(&[("gate", 2), ("ice", 3)]);
 }
 
-/// The log has gone on from the old copy, and its writer has heard that nothing later was confirmed.
-fn gone_on_after_a_void_gap() -> Copy {
-    let store = Copy::old();
-    let marker = store.mirror.gap_marker(true).unwrap();
-    let store = store.with(6, &[(&marker, None), ("gate", Some(3))]);
-    assert_eq!(store.mirror.run_of_last_change(), Some(store.mirror.head().run));
-    store
-}
-
-fn unconfirmed() -> Copy {
-    Copy::old().with(2, &[("bridge", None), ("fire", Some(2)), ("gate", Some(2))])
-}
-
-const GONE_ON: &[(&str, u8)] = &[("bridge", 1), ("gate", 3)];
-
 #[test]
-fn a_later_copy_that_comes_back_brings_no_part_of_a_change_in_a_void_gap() {
-    let later = Copy::old().with(2, &[("bridge", Some(2)), ("fire", Some(2)), ("gate", Some(2))]);
-    let (mut started_on_it, mirror) = (later.mirror, gone_on_after_a_void_gap().mirror);
-    let mut mended = Copy { mirror, ..later }.settled().must_hold(GONE_ON);
-    assert_eq!(contents(&mended.mirror), GONE_ON);
-    catch_up(&mut started_on_it, &mut mended.port);
-    assert_eq!((contents(&started_on_it), started_on_it.lost()), (GONE_ON.to_vec(), 0));
+#[should_panic(expected = "later-copy-makes-half-a-change")]
+fn a_later_copy_that_comes_back_brings_no_part_of_an_unconfirmed_change() {
+    let marker = Copy::old().mirror.gap_marker().unwrap();
+    let mirror = Copy::old().with(6, &[(&marker, None), ("gate", Some(3))]).mirror;
+    let later = Copy::old().with(2, &[("bridge", Some(2)), ("gate", Some(2))]);
+    let mended = Copy { mirror, ..later }.settled().mirror;
+    assert_eq!(contents(&mended), [("bridge", 1), ("gate", 3)], "later-copy-makes-half-a-change");
 }
 
 #[test]
-fn nor_does_a_merge_or_one_of_too_few_witnesses() {
-    gone_on_after_a_void_gap().merging(&unconfirmed()).unwrap().must_hold(GONE_ON);
-    unconfirmed().merging(&gone_on_after_a_void_gap()).unwrap().must_hold(GONE_ON);
-    let mut mirror = unconfirmed().mirror;
-    mirror.vouch(mirror.furthest());
-    Copy { mirror, ..gone_on_after_a_void_gap() }.settled().must_hold(GONE_ON);
+fn a_merge_of_two_copies_that_were_in_use_at_once_keeps_the_changes_of_both() {
+    let with_gap = |hour, name| {
+        let marker = Copy::old().mirror.gap_marker().unwrap();
+        Copy::old().with(hour, &[(&marker, None), (name, Some(2))])
+    };
+    let both = [("bridge", 1), ("door", 2), ("gate", 2)];
+    with_gap(2, "door").merging(&with_gap(3, "gate")).unwrap().must_hold(&both);
+    with_gap(3, "gate").merging(&with_gap(2, "door")).unwrap().must_hold(&both);
 }
 
 #[test]
 fn a_later_copy_brings_back_what_may_have_been_confirmed() {
     let store = Copy::old();
-    let marker = store.mirror.gap_marker(false).unwrap();
+    let marker = store.mirror.gap_marker().unwrap();
     let mirror = store.with(6, &[(&marker, None), ("ice", Some(3))]).mirror;
     let later = Copy::old().with(2, &[("gate", Some(2))]);
     Copy { mirror, ..later }.settled().must_hold(&[("bridge", 1), ("gate", 2), ("ice", 3)]);
