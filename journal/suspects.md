@@ -86,5 +86,5 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - A player's time after most clocks were ahead.
-- A server of `9f52cbd2` that is cut off during the upgrade, and stores a fact.
+- A server of `9f52cbd2` that is cut off just before the upgrade's switch, and stores a fact. One that was cut off earlier did: see [`old-server-puts-fact`](bugs/old-server-puts-fact.md).
 - The liveness probe of Kubernetes during a slow patch.

@@ -13,6 +13,7 @@ use crate::records::write;
 pub(crate) const CLUSTER_KEY: &str = "cluster";
 const FIRST_BUILD_KEY: &str = "build/first";
 const PLANNED_QUARANTINE_KEY: &str = "build/quarantine";
+const ADMITTED_OPEN_KEY: &str = "admitted/open";
 const DRAINS_KEY: &str = "build/drains";
 const ADOPTED_PATCHES_KEY: &str = "adopted/patches";
 
@@ -176,6 +177,16 @@ impl Coordinator {
             }
             None => ReleaseMark::default(),
         }
+    }
+
+    /// Notes that `admit_build` has let this release of Surefoot save into an open world.
+    pub fn note_admission_while_open(&self) -> Result<()> {
+        self.kv.settle(&write(ADMITTED_OPEN_KEY.into(), 0, &true)).map(drop)
+    }
+
+    /// Whether that has been noted. No earlier release is then a way back, although no patch has replaced it.
+    pub fn has_admitted_while_open(&self) -> bool {
+        self.kv.get(ADMITTED_OPEN_KEY).is_some()
     }
 
     /// Notes that the game was patched in the cluster whose player store this one adopts.

@@ -63,7 +63,8 @@ pub async fn progress(State(hub): Shared) -> Json<Progress> {
 /// Until this release has been open, it has saved nothing that the last one could not read.
 fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
     let is_way_back = |name: &str| {
-        let release = Release::named(name, record.last_played()).filter(|_| record.has_switched());
+        let has_saved_nothing = record.has_switched() && !hub.coordinator.has_admitted_while_open();
+        let release = Release::named(name, record.last_played()).filter(|_| has_saved_nothing);
         release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
     };
     let staging = hub.config.staging();

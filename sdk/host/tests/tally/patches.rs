@@ -181,15 +181,31 @@ fn a_patch_is_refused_if_a_server_could_not_start_again() {
 }
 
 /// A release from before this format is staged without the file that names one.
-#[test]
-fn a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened() {
-    let world = World::new();
+fn stage_first_as_of_an_earlier_format(world: &World) {
     for server in 0..4 {
         world.as_server(server, &world.first, "stage", 0);
         let mut staged =
             fs::read_dir(world.studio.path(&format!("data-{server}/releases"))).unwrap();
         fs::remove_file(staged.next().unwrap().unwrap().path().join("format")).ok();
     }
+}
+
+#[test]
+fn a_release_of_an_earlier_format_is_no_way_back_once_a_later_one_was_admitted() {
+    let mut world = World::new();
+    stage_first_as_of_an_earlier_format(&world);
+    let admitted = world.build("-DLEVEL=999");
+    world.studio.stop();
+    world.studio.settings.push(format!("admit_build={}", world.cli(&admitted, "build", 0).trim()));
+    world.studio.serve(|| admitted.server());
+    world.patch(&world.build(NARROW), &["--keep-closed"], 0);
+    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
+}
+
+#[test]
+fn a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened() {
+    let world = World::new();
+    stage_first_as_of_an_earlier_format(&world);
     let next = world.build(NARROW);
     world.patch(&next, &["--keep-closed"], 0);
     world.as_server(0, &world.first, "patch", 0);

@@ -210,8 +210,49 @@ impl Round {
             .map(|it| it.server)
     }
 
+    /// If the servers are of the previous release of Surefoot, one that might not hear of a switch.
+    pub fn absent_from_an_upgrade(&self) -> Option<ServerId> {
+        let is_upgrade = self.answers.values().any(|it| !it.lists_residents);
+        let cut_off = self.answers.values().filter(|it| it.vouched_record.is_none());
+        self.silent.keys().copied().chain(cut_off.map(|it| it.server)).next().filter(|_| is_upgrade)
+    }
+
     /// Whether a server is sure of a coordinator that has this very record.
     pub fn vouches_for(&self, record: &ClusterRecord) -> bool {
         self.answers.values().any(|it| it.vouched_record == Some(record.version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_node::map::Incarnation;
+
+    use super::*;
+
+    #[test]
+    fn only_an_upgrade_misses_a_server_that_is_silent_or_lacks_the_coordinator() {
+        let absent = |is_new, vouched_record, silent: Option<u16>| {
+            let progress = Progress {
+                server: ServerId(1),
+                incarnation: Incarnation(1),
+                patches: 0,
+                vouched_record,
+                staged: Vec::new(),
+                is_settled: false,
+                lists_residents: is_new,
+            };
+            let round = Round {
+                answers: [(progress.server, progress)].into(),
+                silent: silent.iter().map(|it| (ServerId(*it), String::new())).collect(),
+                replica_sets: Vec::new(),
+                leaders: BTreeSet::new(),
+            };
+            round.absent_from_an_upgrade().map(|it| it.0)
+        };
+        assert_eq!(
+            [absent(false, Some(1), Some(2)), absent(false, None, None)],
+            [Some(2), Some(1)]
+        );
+        assert_eq!([absent(false, Some(1), None), absent(true, None, Some(2))], [None; 2]);
     }
 }

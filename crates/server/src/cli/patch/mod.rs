@@ -77,6 +77,9 @@ pub struct Patch {
     /// Go on without --world, although the configuration names a world that a patch has replaced
     #[arg(long)]
     earlier_world: bool,
+    /// Your word that each server which does not answer has stopped. An upgrade of a game with facts needs it
+    #[arg(long)]
+    absent_are_stopped: bool,
     /// How long to wait for the servers at each stage
     #[arg(long, default_value_t = DEFAULT_WAIT_S, value_name = "SECONDS")]
     wait_s: u64,
@@ -148,6 +151,7 @@ impl Patch {
             unstaged,
             keep_closed,
             earlier_world,
+            absent_are_stopped,
             wait_s,
             secrets,
             target,
@@ -163,7 +167,15 @@ impl Patch {
         let wait = Duration::from_secs(wait_s);
         candidate.patch(
             &config,
-            Choices { dry_run, quarantine, unstaged, keep_closed, earlier_world, wait },
+            Choices {
+                dry_run,
+                quarantine,
+                unstaged,
+                keep_closed,
+                earlier_world,
+                absent_are_stopped,
+                wait,
+            },
             None,
         )
     }

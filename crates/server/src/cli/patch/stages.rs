@@ -39,6 +39,7 @@ pub struct Choices {
     pub unstaged: bool,
     pub keep_closed: bool,
     pub earlier_world: bool,
+    pub absent_are_stopped: bool,
     pub wait: Duration,
 }
 
@@ -88,6 +89,7 @@ pub fn run(
     if !is_running {
         // A dry run can take minutes.
         let ready = run.await_store().and_then(|()| run.await_coordinator());
+        let ready = ready.and_then(|()| run.await_old_servers());
         ready.and_then(|()| run.plan_drains()).context("the world stays open")?;
         run.switch(close_facts)?;
     }
@@ -183,6 +185,22 @@ impl Run<'_> {
                 bail!("server {} cannot use the coordinator: mend that, or stop it", server.0)
             }
             None => Ok(()),
+        })
+    }
+
+    /// A server of the previous release of Surefoot heeds no fence. One that missed the switch would
+    /// confirm changes of facts in the old version of the game.
+    fn await_old_servers(&self) -> Result<()> {
+        if *self.record.stage() != Stage::Open || self.choices.absent_are_stopped {
+            return Ok(());
+        }
+        self.fleet.retry(SERVED_WITHIN, || match self.fleet.ask_all().absent_from_an_upgrade() {
+            Some(server) if self.fleet.has_facts()? => bail!(
+                "server {} would miss the upgrade, and could still change facts. Bring it back, or \
+                 make sure that it has stopped and add --absent-are-stopped",
+                server.0
+            ),
+            _ => Ok(()),
         })
     }
 
