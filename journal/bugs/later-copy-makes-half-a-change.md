@@ -20,4 +20,4 @@ To ask the peers again just before the mark would still miss a change that is be
 
 ## Test
 
-`a_later_copy_that_comes_back_brings_no_part_of_an_unconfirmed_change`, in `crates/store/tests/stores/facts_given_up.rs`, and [the tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) are expected to fail.
+[The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) is expected to fail.

@@ -150,16 +150,6 @@ fn and_a_merge_in_either_direction() {
 }
 
 #[test]
-#[should_panic(expected = "later-copy-makes-half-a-change")]
-fn a_later_copy_that_comes_back_brings_no_part_of_an_unconfirmed_change() {
-    let marker = Copy::old().mirror.gap_marker().unwrap();
-    let mirror = Copy::old().with(6, &[(&marker, None), ("gate", Some(3))]).mirror;
-    let later = Copy::old().with(2, &[("bridge", Some(2)), ("gate", Some(2))]);
-    let mended = Copy { mirror, ..later }.settled().mirror;
-    assert_eq!(contents(&mended), [("bridge", 1), ("gate", 3)], "later-copy-makes-half-a-change");
-}
-
-#[test]
 fn a_merge_of_two_copies_that_were_in_use_at_once_keeps_the_changes_of_both() {
     let with_gap = |hour, name| {
         let marker = Copy::old().mirror.gap_marker().unwrap();
