@@ -108,7 +108,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Mended |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
-| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
+| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
 | [`halt-makes-gap`](halt-makes-gap.md) | Mended |
 | [`wiped-world-adopted`](wiped-world-adopted.md) | Mended |
 | [`adopted-ahead`](adopted-ahead.md) | Open |
@@ -370,6 +370,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`outrun-later-login`](outrun-later-login.md) | Mended |
 | [`source-stays-cut-off`](source-stays-cut-off.md) | Mended |
 | [`view-server-cut-from-one`](view-server-cut-from-one.md) | Mended |
+| [`admitted-upgrade-goes-back`](admitted-upgrade-goes-back.md) | Mended |
+| [`old-server-puts-fact`](old-server-puts-fact.md) | Mended |
+| [`split-store-voids-facts`](split-store-voids-facts.md) | Mended |
 
 ## Found before `9f52cbd2`
 
