@@ -88,8 +88,8 @@ func (s *Story) judgeKnowledge(e *Event) {
 	// While no server has the facts, a player keeps those that it knows, and learns none.
 	isUntold := during((float64(w.Now)-mostLead)/100, min(e.At, (float64(w.Now)+mostLag)/100), "factless")
 	for name := range firstStone {
-		if seen := w.known(name); !isUntold && (name != strip || w.X < stripWidth || seen.ID != 0) {
-			s.judgeValue(e, name, seen, func(it *Change) bool { return it.due*100 < float64(w.Now)-mostLead })
+		if seen := w.known(name); name != strip || w.X < stripWidth || seen.ID != 0 {
+			s.judgeValue(e, name, seen, func(it *Change) bool { return !isUntold && it.due*100 < float64(w.Now)-mostLead })
 		}
 	}
 	for _, it := range w.Slots {
