@@ -30,10 +30,17 @@ pub enum Call<'a> {
     Replace(Cow<'a, Replacement>),
     CountReaders(u64),
     CountVersions(u16),
-    ReadFacts { cluster: u64, after: u64 },
+    ReadFacts {
+        cluster: u64,
+        after: u64,
+    },
     AppendFacts(Cow<'a, Append>),
     GameHistory,
     Date,
+    /// An `Assign` of the previous release, which ends before `patches`. Its commands still run
+    /// after an upgrade has been taken back.
+    #[serde(skip)]
+    AssignUnstamped(Assignment),
 }
 
 pub struct Channel(Box<TlsStream<TcpStream>>);
@@ -65,11 +72,29 @@ impl Channel {
     }
 
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        Ok(postcard::from_bytes(&self.receive_bytes().await?)?)
+    }
+
+    pub async fn receive_call(&mut self) -> Result<Call<'static>> {
+        let mut bytes = self.receive_bytes().await?;
+        postcard::from_bytes(&bytes).or_else(|why| {
+            bytes.push(0);
+            let Ok(Call::Assign(assignment)) = postcard::from_bytes(&bytes) else {
+                tracing::warn!("cannot read a call, which may be of another release: {why}");
+                return Err(why.into());
+            };
+            Ok(Call::AssignUnstamped(assignment))
+        })
+    }
+
+    async fn receive_bytes(&mut self) -> Result<Vec<u8>> {
         let length = self.0.read_u32_le().await.context("the connection has ended")?;
         ensure!(length as usize <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long");
         // The buffer grows as bytes arrive, so a length alone costs no memory.
         let mut bytes = Vec::new();
         (&mut self.0).take(length.into()).read_to_end(&mut bytes).await?;
-        Ok(postcard::from_bytes(&bytes)?)
+        // What is left of a message must not pass for a shorter one.
+        ensure!(bytes.len() == length as usize, "the connection has ended");
+        Ok(bytes)
     }
 }
