@@ -221,6 +221,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`ticket-without-views`](ticket-without-views.md) | Mended |
 | [`client-outlives-view-servers`](client-outlives-view-servers.md) | Mended |
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
+| [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
 
 ### Broken promises of time
 
