@@ -15,7 +15,7 @@ A player who was already on the full relay changed its port, and then waited 11 
 
 A full relay answers a stranger's Join with a StatelessReject of reason 1, which every client knows, and does not pass it on. Logins that overlap for the last place lose their States, log in again after a second, and are then refused.
 
-A full relay also forgets an address that has been silent both ways for half a second. A player who has moved is already being sent States, so it takes that place before a login could.
+A player who has moved takes the place of an address that has been silent both ways for half a second. At first [a login could take it too](full-relay-evicts-players.md).
 Room beyond the limit would do the same, but the limit would no longer be one. A player that waits through a failover goes on sending, and keeps its place.
 
 ## Elsewhere

@@ -4,6 +4,7 @@
 //! address that has proved itself. Until then an address is a *stranger*. Strangers share one
 //! rate limit and push only each other out, so no flood of them can touch a *player*.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -21,8 +22,8 @@ type RateLimiter = surefoot_game::RateLimiter<250>;
 /// A connection ID lasts this long after its last state. A server closes a silent session sooner.
 const CONNECTION_ID_LIFE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// A full relay keeps no place for an address that has neither sent nor had a state for this long.
-/// Its player may have moved, and be waiting for that very place.
+/// On a full relay, a player who has moved takes the place of an address that has neither sent nor had
+/// a state for this long, which is likely its own. No login does: that player may only be late.
 const SILENCE_WHEN_FULL: Duration = Duration::from_millis(500);
 const SWEEP_WHEN_FULL_EVERY: Duration = Duration::from_millis(250);
 /// An encrypted answer shows that a stranger has a credential. This many of its packets then pass
@@ -36,6 +37,8 @@ pub(crate) struct ConnectionTable<P, S> {
     /// withdrawn.
     latest: VecDeque<ConnectionId>,
     players: usize,
+    /// The players who were silent at the last sweep, if the table was full. The longest silent is last.
+    silent: Vec<ConnectionId>,
     limits: Limits,
     packet_cost: Duration,
     stranger_cost: Duration,
@@ -53,8 +56,17 @@ struct Holder<P> {
 
 #[derive(Clone, Copy)]
 enum Standing {
-    Stranger { unanswered_bytes: u32, was_answered: bool, passes: u8 },
+    Stranger { unanswered_bytes: u32, answered: Answered, passes: u8 },
     Player,
+}
+
+/// What the servers have taken a stranger for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Answered {
+    Never,
+    /// A connection from before, at a new address.
+    AsMoved,
+    AsLogin,
 }
 
 impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
@@ -64,6 +76,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             holders: Slots::new(),
             latest: VecDeque::new(),
             players: 0,
+            silent: Vec::new(),
             limits,
             packet_cost: Duration::from_secs(1) / limits.packets_per_s_each,
             stranger_cost: Duration::from_secs(1) / limits.stranger_packets_per_s,
@@ -139,8 +152,11 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
                 break free;
             }
         };
-        let standing =
-            Standing::Stranger { unanswered_bytes: len as u32, was_answered: false, passes: 0 };
+        let standing = Standing::Stranger {
+            unanswered_bytes: len as u32,
+            answered: Answered::Never,
+            passes: 0,
+        };
         let rate_limiter = RateLimiter::default();
         self.holders
             .insert(connection_id, Holder { address, standing, renewed_at: now, rate_limiter });
@@ -164,8 +180,12 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             (Standing::Player, Kind::State) => holder.renewed_at = now,
             (Standing::Player, _) => {}
             // Every address is challenged before its first state, so this one is another's.
-            (Standing::Stranger { was_answered: false, .. }, Kind::State) => {
+            (Standing::Stranger { answered: Answered::Never, .. }, Kind::State) => {
                 return Err(Dropped::Unsolicited);
+            }
+            (Standing::Stranger { answered: Answered::AsMoved, .. }, Kind::State) if is_full => {
+                self.forget_longest_silent(now)?;
+                return self.redeem(now, connection_id, packet, counters);
             }
             (_, Kind::State) if is_full => return Err(Dropped::Full),
             (_, Kind::State) => {
@@ -173,15 +193,31 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
                 self.players += 1;
                 counters.counts[Count::Admissions] += 1;
             }
-            (Standing::Stranger { unanswered_bytes, was_answered, passes }, kind) => {
+            (Standing::Stranger { unanswered_bytes, answered, passes }, kind) => {
                 let left = unanswered_bytes.checked_sub(packet.len() as u32);
                 *unanswered_bytes = left.ok_or(Dropped::Unsolicited)?;
                 if !matches!(kind, Kind::StatelessReject | Kind::Reset) {
-                    (*was_answered, *passes) = (true, PASSES_PER_ANSWER);
+                    let is_login = kind == Kind::JoinAnswer;
+                    let news = if is_login { Answered::AsLogin } else { Answered::AsMoved };
+                    (*answered, *passes) = (news.max(*answered), PASSES_PER_ANSWER);
                 }
             }
         }
         Ok(holder.address)
+    }
+
+    #[cold]
+    fn forget_longest_silent(&mut self, now: Time) -> Result<(), Dropped> {
+        loop {
+            let connection_id = self.silent.pop().ok_or(Dropped::Full)?;
+            if let Some(holder) = self.holders.get_mut(connection_id).filter(|it| it.is_silent(now))
+            {
+                self.by_address.remove(&holder.address);
+                self.holders.remove(connection_id);
+                self.players -= 1;
+                return Ok(());
+            }
+        }
     }
 
     /// Withdraws the connection IDs that have run out.
@@ -191,10 +227,17 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             return;
         }
         self.swept_at = now;
-        for holder in self.holders.extract_if(|it| it.has_run_out(now, is_full)) {
+        for holder in self.holders.extract_if(|it| now.is_past(it.renewed_at, CONNECTION_ID_LIFE)) {
             self.by_address.remove(&holder.address);
             self.players -= usize::from(holder.is_player());
         }
+        let mut silent = Vec::new();
+        if self.is_full() {
+            let all = self.holders.iter().filter(|(_, it)| it.is_silent(now));
+            silent.extend(all.map(|(connection_id, it)| (it.renewed_at, connection_id)));
+        }
+        silent.sort_by_key(|(renewed_at, _)| Reverse(*renewed_at));
+        self.silent = silent.into_iter().map(|(_, connection_id)| connection_id).collect();
     }
 
     #[inline]
@@ -213,10 +256,9 @@ impl<P> Holder<P> {
         matches!(self.standing, Standing::Player)
     }
 
-    fn has_run_out(&self, now: Time, is_full: bool) -> bool {
-        let may_have_moved =
-            self.is_player() && self.rate_limiter.idle_for(now) > SILENCE_WHEN_FULL;
-        let life = if is_full && may_have_moved { SILENCE_WHEN_FULL } else { CONNECTION_ID_LIFE };
-        now.is_past(self.renewed_at, life)
+    fn is_silent(&self, now: Time) -> bool {
+        self.is_player()
+            && self.rate_limiter.idle_for(now) > SILENCE_WHEN_FULL
+            && now.is_past(self.renewed_at, SILENCE_WHEN_FULL)
     }
 }

@@ -61,6 +61,10 @@ impl<T> Slots<T> {
         self.len -= usize::from(self.slots[place].take_if(|it| it.0 == id).is_some());
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &T)> {
+        self.slots.iter().flatten().map(|(id, value)| (*id, value))
+    }
+
     /// Removes each value that `is_spent`, as the iterator comes to it.
     pub fn extract_if(&mut self, is_spent: impl Fn(&T) -> bool) -> impl Iterator<Item = T> {
         let spent =

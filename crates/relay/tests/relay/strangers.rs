@@ -118,6 +118,33 @@ fn a_player_who_moves_on_a_full_relay_soon_gets_its_own_place_and_nobody_elses()
     assert_eq!(rig.relay.counters().players, 20);
 }
 
+/// The latecomer's login passed just before the relay was full, so it is being sent states.
+#[test]
+fn players_who_are_silent_for_a_while_lose_their_places_on_a_full_relay_to_no_login() {
+    let (mut rig, join) = (Rig::new(SMALL), packet(Kind::Join, 0));
+    let latecomer = rig.input(20).unwrap();
+    rig.reply(latecomer, Kind::JoinAnswer, 27);
+    let before = Vec::from_iter((0..20).map(|player| rig.admit(player)));
+    for _ in 0..40 {
+        rig.run(10 * TICK);
+        assert!(rig.send(21, &join).is_empty());
+        assert_eq!(rig.reply(latecomer, Kind::State, 100), None);
+    }
+    assert!((0..20).all(|it| rig.reply(before[it], Kind::State, 100) == Some(it as u32)));
+}
+
+#[test]
+fn a_player_who_moves_on_a_full_relay_takes_only_the_place_that_has_been_silent_longest() {
+    let mut rig = Rig::new(SMALL);
+    let before = Vec::from_iter((0..20).map(|player| rig.admit(player)));
+    rig.run(10 * TICK);
+    (0..20).filter(|it| *it != 7).for_each(|it| _ = rig.reply(before[it], Kind::State, 100));
+    rig.run(90 * TICK);
+    rig.admit(20);
+    let has_lost = |it: &usize| rig.reply(before[*it], Kind::State, 100).is_none();
+    assert_eq!(Vec::from_iter((0..20).filter(has_lost)), [7]);
+}
+
 #[test]
 fn after_a_restart_the_old_connection_ids_reach_nobody() {
     let mut rig = Rig::new(Limits::default());
