@@ -374,6 +374,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`admitted-upgrade-goes-back`](admitted-upgrade-goes-back.md) | Mended |
 | [`old-server-puts-fact`](old-server-puts-fact.md) | Mended |
 | [`split-store-voids-facts`](split-store-voids-facts.md) | Mended |
+| [`full-relay-evicts-players`](full-relay-evicts-players.md) | Mended |
 
 ## Found before `9f52cbd2`
 
