@@ -19,12 +19,15 @@ use super::Client;
 impl<G: Game> Client<G> {
     pub(super) fn start_login(&mut self, now: Time) {
         let known = self.connection.as_ref().map_or(&[][..], Connection::endpoints);
-        let others = self.all_endpoints().into_iter().filter(|endpoint| !known.contains(endpoint));
-        let mut endpoints = Vec::from_iter(known.iter().copied().chain(others));
         // It may be the only one within reach, and there is no time to find it a second time.
         let challenger = self.rejoin.as_ref().and_then(|it| it.challenger);
+        let others = self.all_endpoints().into_iter().filter(|endpoint| !known.contains(endpoint));
+        let (named, spares): (Vec<_>, _) =
+            others.partition(|it| self.token.endpoints.contains(it) || Some(*it) == challenger);
+        let mut endpoints = [known, &named].concat();
         endpoints.sort_by_key(|it| Some(*it) != challenger);
         let mut login = Login::new(now, endpoints, &mut self.entropy);
+        login.spares = spares;
         login.follows_cookie = self.login.as_deref().is_some_and(Login::is_committed);
         login.follows_overload = self.round_trip.skipped_ticks > 0;
         login.silent_leader = self.connection.as_ref().and_then(|it| it.silent_owner(now));

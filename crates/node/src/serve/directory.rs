@@ -45,7 +45,11 @@ fn tell<G: Game>(serving: &mut Serving<G>, slot: Slot, turn: usize) {
     let (to, now) = (connection.address, serving.cx.env.now);
     let (fed_at, endpoints) = &serving.cx.env.view_servers;
     let nth = turn.checked_rem(endpoints.len()).filter(|_| now - *fed_at < VIEW_SERVERS_LIFE);
-    let view_server = nth.map(|nth| endpoints[nth][usize::from(to.socket.is_ipv6())]);
+    let mut view_server = nth.map_or(Vec::new(), |nth| match to.connection_id {
+        Some(_) => endpoints[nth].into(),
+        None => vec![endpoints[nth][usize::from(to.socket.is_ipv6())]],
+    });
+    view_server.dedup();
     let mut directory = Directory { view_server, servers: Vec::new() };
     if to.connection_id.is_none() && turn.is_multiple_of(SERVERS_ONE_ROUND_IN) {
         let servers = servers(serving.cx, to.socket.is_ipv6(), turn);

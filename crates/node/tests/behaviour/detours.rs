@@ -49,6 +49,24 @@ fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: 
     relay.end_pass(now, send);
 }
 
+/// The relay reaches the servers by IPv4, whichever family its players use.
+#[test]
+fn a_relayed_player_is_told_of_a_view_server_by_its_own_family_of_ip() {
+    let view_server: [SocketAddr; 2] = [([192, 0, 2, 7], 1).into(), ([7; 8], 1).into()];
+    for own in view_server {
+        let mut cluster = warmed_up();
+        let relay = add_relayed_player(&mut cluster);
+        cluster.players[0].token.endpoints = vec![(own.ip(), 9).into()];
+        cluster.players[0].log_in_again(cluster.now);
+        longest_pause(&mut cluster, 5 * SECOND, |it| {
+            let workers = it.servers.iter_mut().filter_map(|it| it.worker.as_mut());
+            workers.for_each(|worker| worker.set_view_servers(it.now, vec![view_server]));
+            relay_pass(it, &mut relay.borrow_mut(), 0, (false, false));
+        });
+        assert_eq!(cluster.players[0].client.view_pass().unwrap().server, Some(own));
+    }
+}
+
 /// The followers in the old leader's zone go on inviting the player at the address that they see.
 #[test]
 fn a_handover_is_quick_behind_a_relay_that_the_heir_sees_at_another_address() {

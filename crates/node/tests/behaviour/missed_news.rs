@@ -375,6 +375,23 @@ fn wakes_with_an_expired_token(news: fn(&mut Cluster)) -> Status {
 }
 
 #[test]
+fn a_client_that_wakes_with_an_expired_token_while_the_store_is_away_learns_of_its_kick_later() {
+    let mut cluster = Cluster::playing();
+    let mut sleeper = cluster.players.remove(0);
+    give_expired_token(&mut sleeper, cluster.now);
+    cluster.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });
+    run_s(&mut cluster, LONG_S);
+    cluster.store.is_away_for = [true; _];
+    cluster.players.insert(0, sleeper);
+    run_s(&mut cluster, 12);
+    let status = |it: &Cluster| it.players[0].client.status(it.now);
+    assert_eq!(status(&cluster), Status::Refused(surefoot_client::Refusal::Expired));
+    cluster.store.is_away_for = [false; _];
+    run_s(&mut cluster, 10);
+    assert_eq!(status(&cluster), Status::Ended(Ending::Kicked));
+}
+
+#[test]
 fn an_expired_token_hides_no_kick_or_quarantine_of_a_player_who_has_left_memory() {
     let kick =
         |it: &mut Cluster| it.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });

@@ -29,6 +29,39 @@ fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() 
     (0..37).step_by(9).for_each(reach_only_an_unnamed_server::<40>);
 }
 
+/// Its network is gone for a while, and then reaches only the servers of its token.
+#[test]
+fn a_long_directory_does_not_hold_up_a_login_that_its_token_would_serve() {
+    for gap in [150, 300, 450] {
+        let mut cluster = servers::<40>();
+        let named = (0..40).filter(|it| !members(&cluster).contains(it)).take(4);
+        let named = Vec::from_iter(named);
+        let player = &mut cluster.players[0];
+        player.token.endpoints = named.iter().map(|it| ports(*it).players).collect();
+        player.client.set_token(cluster.now, player.token.clone());
+        let cut = Vec::from_iter((0..40).filter(|it| !named.contains(it)));
+        play(&mut cluster, gap, NO_CUT, |sent, arrived| {
+            [sent, arrived].into_iter().for_each(Vec::clear)
+        });
+        let pause = play(&mut cluster, 3 * SECOND, (&cut, (true, true)), |_, _| {});
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes, after {gap}");
+    }
+}
+
+/// The connection has closed meanwhile, so no search for a carrier can help.
+#[test]
+fn a_login_finds_a_server_that_only_the_directory_names() {
+    let mut cluster = servers::<8>();
+    let within_reach = (0..8).rfind(|it| !members(&cluster).contains(it));
+    let cut = Vec::from_iter((0..8).filter(|it| Some(*it) != within_reach));
+    let player = &mut cluster.players[0];
+    player.token.endpoints = cut.iter().take(4).map(|it| ports(*it).players).collect();
+    player.client.set_token(cluster.now, player.token.clone());
+    play(&mut cluster, 7 * SECOND, (&Vec::from_iter(0..8), (true, true)), |_, _| {});
+    let pause = play(&mut cluster, 3 * SECOND, (&cut, (true, true)), |_, _| {});
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}
+
 /// Four servers, and a first player who has played for 4 s on a token that lasts so long.
 fn playing_on_a_token_for(life_ms: u64) -> Cluster<4> {
     let mut cluster = servers::<4>();
