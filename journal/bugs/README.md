@@ -375,6 +375,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`old-server-puts-fact`](old-server-puts-fact.md) | Mended |
 | [`split-store-voids-facts`](split-store-voids-facts.md) | Mended |
 | [`full-relay-evicts-players`](full-relay-evicts-players.md) | Mended |
+| [`directory-slows-login`](directory-slows-login.md) | Mended |
+| [`relayed-ipv6-sees-nobody`](relayed-ipv6-sees-nobody.md) | Mended |
+| [`store-outage-hides-kick`](store-outage-hides-kick.md) | Mended |
 
 ## Found before `9f52cbd2`
 
