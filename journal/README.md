@@ -15,7 +15,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Placement by failure domain](decisions/placement-by-domain.md) | Servers and zones of any size, room for a zone's loss, relays with several addresses, and servers that retire themselves | Partly superseded by [the-reserve](decisions/the-reserve.md) |
 | [Zones at peak](decisions/zones-at-peak.md) | What a zone's faults broke at the load that is admitted: handovers that waited for etcd, needless moves, and uneven shards | Current |
 | [The reserve](decisions/the-reserve.md) | Why admission let too many in after a cut, on shared cores and with zones, and too few after a restart | Current |
-| [The log does not yield](decisions/log-priority.md) | What a full link must carry first, and how a server sees to that | Selective acks and a least window were built, and taken back |
+| [The log does not yield](decisions/log-priority.md) | What a full link must carry first, and how a server sees to that | Selective acks and a least window |
 | [A budget for each link](decisions/link-budget.md) | Why a measured rate of delivery cannot tell noise from a limit in time | Tried, and not kept |
 | [Stepping aside](decisions/stepping-aside.md) | One policy in place of five, and why complaints no longer move shards | Current |
 | [Accepting a loss](decisions/accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones. Until `34221ac` | **Superseded** by [shared-store](decisions/shared-store.md) |

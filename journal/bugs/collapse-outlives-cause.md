@@ -64,15 +64,15 @@ The first two rows ran before probes were slowed. In the last, the cores were fa
 
 Slower probes for every silent client were built and undone. A leader offered a carrier only while complaints came within 200 ms of each other, which also caused [`queue-delays-carrier`](queue-delays-carrier.md).
 
-## A second fix, taken back
+## Second fix: the log does not yield
 
-[Priority for the log](../decisions/log-priority.md) had 37 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did. With it the script was right with 600 players, in one run each at 80%, at 110% and with clients of `9f52cbd2`.
-But it dropped inputs on real servers in a milder shortage, which is the commoner case.
+With [priority for the log](../decisions/log-priority.md), 36 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did.
+With its first build, the script was right with 600 players, in one run each at 80%, at 110% and with clients of `9f52cbd2`.
 
 ## What is left
 
-- `heavy` still fails over half of the simulator's seeds.
-- The script has not run on the first fix alone with 3,000 players, nor with `SHARE=1.1`.
+- Three of those seeds are not protected again within 10 s of the shortage's start, and one applies only 79% of its inputs 5 s after its end.
+- The script has not run on the final build, nor on any with 3,000 players and enough cores.
 - Clients of `9f52cbd2` send as much as they did.
 
 ## Test

@@ -23,6 +23,8 @@ A fix probably needs clients that give up some of their inputs when they are tol
 
 [A budget of bytes for each link](../decisions/link-budget.md) did not help either.
 
+[Priority for the log](../decisions/log-priority.md) has helped little. Of the simulator's first 96 seeds, 11 pause for over 2 s, and the longest for 6.4 s. Just before, 6 of 40 did. To give up a session's backlog once it has run out of grace gained nothing.
+
 ## Test
 
-`a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers, where one seed in five shows it. With queues, one of 60 did.
+`a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers, where one seed in nine shows it. With queues, one of 60 did.

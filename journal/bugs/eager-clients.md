@@ -27,7 +27,10 @@ Each row is one run. The real ones had three cores each, on a busy machine.
 In the test cluster, a leader kept its window however long the queue was, and then sent copies too, to win the log a larger share of the link. The pause was 19.3 s both times, and that was undone.
 
 Those clients alone can send more than the link carries, and it drops their packets and the log alike before a server sees either. A server could only send players away, which T6 forbids too.
-Giving the servers' own traffic priority in that queue was not tried.
+
+With [a log that does not yield](../decisions/log-priority.md), the pause was still 19.5 s. The test's link carries 3,743 bytes in a tick. With no queue at all, the clients send about 4,300, and the servers 700.
+So no server could keep T6 there, even if it sent nothing. Within 3 s the clients send 30,000, and one datagram in nine gets through.
+What is left to try is a queue that serves the peers' ports first, which is the network's to give.
 
 [A budget of bytes for each link](../decisions/link-budget.md) did not help either.
 

@@ -37,6 +37,12 @@ The leader asks before it notes the packet. And a client whose inputs have over 
 
 Those builds also had [acks that list their gaps](../decisions/log-priority.md). Without the leader's mend, no change of the client or of the controller kept every run under a second.
 
+## On noisy cores
+
+With a quarter of the CPU stolen, runs still failed. A trace showed that leaders had skipped followers before the shortage, since a few stalls raise both the level and the smoothed round trip. The trial then took the smaller traffic for the need, and three quarters of that cannot carry the inputs.
+So a follower is skipped only if eight samples in a row, over 100 ms, have each been held up for 30 ms. The one with the far longer queue is skipped, and a client stays frugal for 5 s after it was slowed.
+The node's `no_follower_is_skipped_for_a_shortage_of_cpu` and `the_first_follower_is_skipped_if_its_queue_is_far_longer`, and the client's `a_client_that_was_slowed_lately_sends_large_inputs_once_on_a_short_path`, show those. [The log's priority](../decisions/log-priority.md#the-second-try) has the figures.
+
 ## Elsewhere
 
 The false Notice made the players of every shard that moved send all of their unconfirmed inputs in each packet for a minute, in any game. At a round trip of 150 ms that was 2.5 times the bytes.

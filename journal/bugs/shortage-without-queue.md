@@ -36,7 +36,7 @@ To send more and less in turn, and compare what arrives, was not built. One work
 The first version counted only links with a proof of their own. But copies stop with the first proofs, so other links never got theirs, the level fell to 0 again and again, and 5 seeds of 400 failed.
 
 The verdict also lapsed when the one link with a proof lost nothing for 5 s, though the others went on losing. Workers were then calm, and balance moved a shard.
-So a policed worker now hands its verdict to each link that loses, unless rows of copies have overturned it there.
+So a policed worker now hands a proof, its own or a peer's, to each link that loses, unless rows of copies have overturned it there.
 
 ## Tests
 
@@ -56,7 +56,8 @@ Three more flags in each datagram between servers, which often take one more byt
 
 ## What is left
 
-With the game `heavy`, whose inputs take most of the bytes, 7 of the simulator's first 400 seeds still drop inputs, one pauses for 2.6 s, and 8 move a shard. Before the mend for [a limit that drops by chance](#a-limit-that-drops-by-chance), 17 dropped inputs and 4 moved one. Those that were traced have the policer on what servers receive.
+With the game `heavy`, whose inputs take most of the bytes, one of the simulator's first 200 seeds still drops inputs, none pauses for over 2 s, and 4 move a shard.
+Before [the log had priority](../decisions/log-priority.md), 7 of 400 dropped inputs, one paused for 2.6 s, and 8 moved a shard. Before the mend for [a limit that drops by chance](#a-limit-that-drops-by-chance), 17 dropped inputs and 4 moved one. Those that were traced have the policer on what servers receive.
 Before followers were skipped behind a policer, 16 of 120 dropped inputs. The level falls to 0 whenever the loss stops, and skipped followers come back, so the limit is overrun again and again. Three further changes were built and undone.
 
 | Change | Seeds of 160 that failed |

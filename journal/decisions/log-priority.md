@@ -1,7 +1,6 @@
 # The log does not yield on a full link
 
-**This was built as `900f8e34`, and taken back.** With it, real servers of the game `heavy` broke T6 at 75% of their bandwidth in 4 runs of 6: pauses of up to 3.2 s, and up to 57,258 dropped inputs.
-The two builds before it dropped none in 12 runs beside those, and paused for 1.4 s at most. The simulator had not shown that. Which of its six parts is to blame is not known. It may not be the whole cause. Without it, debug builds still failed in 10 of 13 runs with other clusters or a compiler beside them, and in 4 of 4 with the offer of `b2b47e49` switched off too. So did 3 of 5 of `821e7228`'s release build, and none of 4 of `ca90dad1`'s. Run `play_slows_down_and_goes_on_with_three_quarters_of_the_bandwidth` many times before you try it again.
+**This was built as `900f8e34`, taken back, and brought back without its third part.** The figures are the first build's, but for [the second try](#the-second-try).
 
 ## The problem
 
@@ -56,9 +55,30 @@ Parts 1, 3 and 5 were not measured apart.
 | A slowed client sends its backlog in packets of 600 bytes, since a policer drops large ones first | 7 seeds of 32 dropped inputs, against 6 |
 | Followers are skipped during repairs too | No gain |
 
+## The second try
+
+With `900f8e34`, real servers of the game `heavy` broke T6 at 75% of their bandwidth in 4 runs of 6, which the simulator had not shown. That was [an older weakness](../bugs/queue-multiplies-inputs.md).
+Once it was mended, we put each part behind a switch, and ran that trial again: nine clusters at once on seven cores, of which the host stole up to a quarter.
+
+| Build | Runs | Longest pause of each, in s | Runs that dropped inputs |
+| --- | --- | --- | --- |
+| That mend alone | 6 | 0.2 to 1.0 | 0 |
+| With parts 1, 4 and 6, and the new rules for skipping | 6 | 0.3 to 1.8 | 1 |
+| And clients that stay frugal for 5 s | 6 | 0.2 to 0.8 | 0 |
+| And parts 2, 3 and 5 | 9 | 0.2 to 0.8 | 0 |
+
+So few runs separate little. In a noisier minute, the mend alone had dropped inputs in 2 runs of 4. On cores so starved that the usual reply took 80 ms, every build dropped inputs in every run.
+
+| The simulator, for `heavy` | The mend and part 1 | The second row | With all but part 3 | With all |
+| --- | --- | --- | --- | --- |
+| Links with little to spare: seeds of 14 that failed | 6 | 2 | 1 | 1 |
+| A crash behind policers: seeds with a pause of over 2 s | 3 of 21 | 5 of 28 | 1 of 28 | 1 of 28 |
+
+Part 3 gained nothing there, and costs inputs, so it stayed out. Over 96 seeds, the final build has such a pause in 11.
+Three more changes showed no gain on real servers: a level that rises by four from a queue of 30 ms, skipping from level 3, and a backlog at 1.12 times the usual rate.
+
 ## Cost
 
-An ack has up to 32 pairs of lengths while there are gaps, and is otherwise as long as it was. Two more flags between servers often take one more byte in a datagram.
+An ack has up to 32 pairs of lengths while there are gaps, and is otherwise as long as it was. One more flag between servers may take one more byte in a datagram.
 A follower that is far behind competes harder with the players' packets than it did.
 A slowed client with large inputs needs 4 s to catch up by one.
-A player whose inputs are over 2.3 s late in a shortage of network loses 1.65 s of them at once, where it might have lost only a few.

@@ -4,7 +4,7 @@ A reader who wrote none of them read these changes. None has loosened a limit. O
 
 | Change | Is it as strict as before? |
 | --- | --- |
-| Three tests that were expected to fail moved to `lossy_links` (`e4c4c14`) | Yes. Only the marks and the bugs' names have gone. **That of [`all-links-cut`](../bugs/all-links-cut.md#what-is-left) has two players,** and a new one with 250 is expected to fail |
+| Three tests that were expected to fail moved to `lossy_links` (`e4c4c14`) | Yes. Only the marks and the bugs' names have gone. **That of [`all-links-cut`](../bugs/all-links-cut.md#heavier-loss) has two players,** and a new one with 250 is expected to fail |
 | The unit tests of `repetition` and `controller` pass new types (`e4c4c14`) | Yes. `Room::Unknown` and `Room::None` mean what `true` and `false` did, and the default `Shortage` is none |
 | The policer of packets also runs at 30% (`8702d75`) | Stricter |
 | `neighbours_longest_wait` leaves out 0.5 s in place of 1.5 s (`810eaeb`) | Stricter, with the same players, costs and 20 ms. The crash test keeps its warm-up |

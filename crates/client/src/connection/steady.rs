@@ -94,7 +94,7 @@ impl Steady {
         now < self.heard_at + PROBE_AFTER
             && self.sent_at <= newest + TICK / 2
             && now.nanos_since(oldest) <= ALLOWANCE_NS
-            && !self.round_trip.is_short_but_queued()
+            && !self.round_trip.is_queued()
             && self.uplink.sent < self.answered_number + SHORT_HEADERS
     }
 

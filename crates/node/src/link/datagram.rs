@@ -41,7 +41,9 @@ pub(super) const LOSES_BY_CHANCE: u32 = 256;
 pub(super) const IS_SCRAMBLED: u32 = 512;
 /// "Our link lags, and I have another that is prompt."
 pub(super) const LAGS_ALONE: u32 = 1024;
-const HELD_SHIFT: u32 = 11;
+/// "Rows of copies show that policer, so it is no guess that is being tested."
+pub(super) const HAS_PROOF: u32 = 2048;
+const HELD_SHIFT: u32 = 12;
 const HELD_UNIT: Duration = Duration::from_micros(64);
 
 /// Who sends a datagram to whom, and which of the sender's it is.

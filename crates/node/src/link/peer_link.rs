@@ -53,8 +53,8 @@ pub(super) struct Sender<'a> {
     pub last_number: &'a mut u64,
     /// The flags by which the peers learn of this worker's other links.
     pub surveyed: u32,
-    /// Only a calm worker sends copies.
-    pub is_calm: bool,
+    /// Only such a worker sends copies.
+    pub has_bandwidth: bool,
     /// The length of a full datagram.
     pub full_bytes: usize,
     pub out: &'a mut Datagrams<SocketAddr>,
@@ -197,14 +197,14 @@ impl PeerLink {
     }
 
     fn room_for_copies(&self, now: Time, sender: &Sender) -> Room {
-        let is_calm = sender.is_calm;
+        let has_bandwidth = sender.has_bandwidth;
         let must_serve = sender.surveyed & HAS_ONLY_LOSSY_LINKS != 0;
         let is_dire = must_serve && self.order.loss.is_hopeless && !self.is_policed();
         let is_urgent =
             self.queued.len() <= URGENT_BYTES && self.detector.is_silent(now, UNANSWERED_AFTER);
-        match is_calm {
+        match has_bandwidth {
             true if is_dire && (is_urgent || self.says(LOSES_BY_CHANCE)) => Room::Utmost,
-            _ if is_urgent && (is_calm || self.is_policed()) => Room::Blind,
+            _ if is_urgent && (has_bandwidth || self.is_policed()) => Room::Blind,
             _ if self.says(IS_POLICED) => Room::Policed,
             true if self.says(LOSES_BY_CHANCE) => Room::Plenty,
             true => Room::Unknown,
@@ -221,6 +221,7 @@ impl PeerLink {
             | flag(STILL_LOSES, self.order.loss.goes_on())
             | flag(IS_SCRAMBLED, self.order.loss.is_scrambled)
             | flag(IS_POLICED, self.repetition.has_found_limit())
+            | flag(HAS_PROOF, self.repetition.policing.is_detected)
             | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Where little is sent, a loss shows only by a timeout, and its repair can be lost as well. Copies
 //! cost no time. They would make congestion worse, so they have a small budget until the loss is
-//! known to be noise, and none while the worker has a queue. Each is a datagram of its own, so the
+//! known to be noise, and none while the worker's links have a queue. Each is a datagram of its own, so the
 //! link's loss is still measured.
 
 use std::time::Duration;
@@ -52,7 +52,7 @@ pub(super) enum Room {
     /// Nothing comes back, so neither would a wish for copies.
     Blind,
     Policed,
-    /// The worker is not calm.
+    /// The worker's links are full.
     None,
 }
 

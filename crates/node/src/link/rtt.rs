@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use crate::tuning::{FIRST_TIMEOUT, HEARTBEAT, TARGET_DELAY};
+use crate::tuning::{FIRST_TIMEOUT, HEARTBEAT, INTERVAL, TARGET_DELAY};
 
 /// A path can change for good, so the least round trip is forgotten after one or two of these.
 const BASE_LIFE: Duration = Duration::from_secs(300);
 /// Slowing down empties a queue in far less than this, or else it overflows. So a delay that lasts for
 /// this long, with no loss, is the path's.
 const LONGEST_QUEUE_LIFE: Duration = Duration::from_secs(15);
+/// A full link holds up at least so many samples in a row, each by this much. A worker that waits for
+/// its core delays a few, and then empties its queue.
+const FULL_SAMPLES: u8 = 8;
+const FULL_DELAY: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RttEstimator {
@@ -23,6 +27,8 @@ pub(crate) struct RttEstimator {
     raised: Option<(Time, Duration)>,
     /// The round trip of a path that has proved to be longer than it was.
     longer_path: Duration,
+    /// Since when every sample has been held up as by a full link, and how many those are.
+    held_up: Option<(Time, u8)>,
 }
 
 impl RttEstimator {
@@ -49,7 +55,14 @@ impl RttEstimator {
         let queued = sample - self.base();
         let goes_on = queued > TARGET_DELAY / 2 && now - since <= LONGEST_QUEUE_LIFE;
         self.raised = goes_on.then_some((since, least.min(sample)));
+        let (since, count) = self.held_up.unwrap_or((now, 0));
+        self.held_up = (queued > FULL_DELAY).then_some((since, count.saturating_add(1)));
         queued
+    }
+
+    /// Whether a queue stands on the link, which no stall at either end explains.
+    pub fn is_full(&self, now: Time) -> bool {
+        self.held_up.is_some_and(|(since, count)| count >= FULL_SAMPLES && now - since >= INTERVAL)
     }
 
     /// The link loses datagrams, so a steady delay may be a queue that is full.

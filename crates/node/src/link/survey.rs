@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, STILL_LOSES};
+use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, HAS_PROOF, STILL_LOSES};
 use super::peer_link::PeerLink;
 use crate::map::{Peer, ServerId};
 
@@ -81,7 +81,7 @@ pub(super) struct Traffic {
     suspect: usize,
     losing: usize,
     is_any_policed: bool,
-    /// Whether this worker's own count of rows shows a policer on some link.
+    /// Whether rows of copies show a policer on some link, in either direction.
     pub has_proof: bool,
 }
 
@@ -92,7 +92,7 @@ impl Traffic {
         let bytes = std::mem::take(&mut link.traffic);
         self.all += bytes;
         self.is_any_policed |= link.is_policed();
-        self.has_proof |= link.repetition.policing.is_detected;
+        self.has_proof |= link.repetition.policing.is_detected || link.says(HAS_PROOF);
         // Copies stop once one link is found to be policed, so the others may never be.
         self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
         self.losing += bytes * usize::from(link.loses_any());

@@ -67,7 +67,12 @@ impl<G: Game> Worker<G> {
         cx.env.guard.end_pass();
         cx.command_runs.end_pass(now);
         hand_to_carriers(cx, out);
-        cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
+        cx.io.links.flush(
+            now,
+            cx.vitals.controller.has_bandwidth(),
+            &cx.env.keys.peers,
+            &mut out.to_peers,
+        );
     }
 
     /// The shards that it leads. The map may not say so yet, or any longer.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use surefoot_node::counters::Count;
 use surefoot_wire::Kind;
 
+use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::lasting_faults::SECOND;
 use crate::overload::load;
@@ -69,4 +70,46 @@ fn a_player_whose_probes_are_far_apart_is_carried_too() {
         }
         assert!(cluster.confirmed(0) > before);
     }
+}
+
+/// With stalls of 150 ms, round trips are long on average, although no link is full.
+#[test]
+fn no_follower_is_skipped_for_a_shortage_of_cpu() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let snapshots = cluster.count(Count::SnapshotsSent);
+    cluster.servers.iter_mut().for_each(|it| it.pass.backlogged = true);
+    for _ in 0..50 {
+        let mut held = Vec::new();
+        for _ in 0..15 {
+            held.append(&mut cluster.to_peers);
+            cluster.run(1);
+        }
+        cluster.to_peers.splice(..0, held);
+        cluster.run(4);
+    }
+    assert_eq!(cluster.count(Count::SnapshotsSent), snapshots);
+}
+
+#[test]
+fn the_first_follower_is_skipped_if_its_queue_is_far_longer() {
+    let (mut cluster, mut delays) = (Cluster::playing(), [Delay::of(4), Delay::of(12)]);
+    cluster.players.extend((2..100).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let followers = &cluster.placement.1.active.as_ref().unwrap().followers;
+    let [first, second] = [0, 1].map(|nth| ports(followers[nth].worker.server.0.into()).peers);
+    let mut bytes = [0; 2];
+    for _ in 0..10 * SECOND {
+        cluster.run(1);
+        for (bytes, to) in bytes.iter_mut().zip([first, second]) {
+            let its_own = cluster.to_peers.iter().filter(|it| it.to == to);
+            *bytes += its_own.map(|it| it.bytes.len()).sum::<usize>();
+        }
+        let (long, short) = cluster.to_peers.drain(..).partition(|it| it.to == first);
+        for (delay, sent) in delays.iter_mut().zip([short, long]) {
+            delay.0.push_back(sent);
+            cluster.to_peers.extend(delay.0.pop_front().unwrap());
+        }
+    }
+    assert!(bytes[0] < bytes[1], "{bytes:?}");
 }

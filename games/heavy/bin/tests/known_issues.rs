@@ -14,11 +14,11 @@ fn pauses_behind_policers(args: &str) -> Vec<u32> {
     pauses.map(|it| it.split(' ').next().unwrap().parse().unwrap()).collect()
 }
 
-/// About one seed in 60 fails, so there are many.
+/// About one seed in 200 fails, so there are many.
 #[test]
 #[should_panic(expected = "shortage-without-queue")]
 fn no_large_input_is_dropped_behind_a_policer() {
-    for first in (0..400).step_by(20) {
+    for first in (0..3_000).step_by(20) {
         let pauses = pauses_behind_policers(&format!("--seeds {first}..{}", first + 20));
         assert!(pauses.is_empty(), "shortage-without-queue: drops, and pauses of {pauses:?} ms");
     }
@@ -37,7 +37,7 @@ fn a_crash_while_the_network_is_short_pauses_nobody_for_long() {
 #[test]
 #[should_panic(expected = "collapse-outlives-cause")]
 fn play_with_large_inputs_recovers_in_time_on_links_with_little_to_spare() {
-    for first in (0..40).step_by(4) {
+    for first in (0..200).step_by(4) {
         let mut lab = Command::new(env!("CARGO_BIN_EXE_heavy-lab"));
         lab.args("sim --story shortage --tight-links --servers 3 --seeds".split(' '));
         let output = lab.arg(format!("{first}..{}", first + 4)).output().unwrap();
