@@ -535,7 +535,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`turned-out-in-turn`](turned-out-in-turn.md) | Mended |
 | [`false-witnesses`](false-witnesses.md) | Mended |
 | [`light-loss`](light-loss.md) | Mended |
-| [`all-links-cut`](all-links-cut.md) | Open |
+| [`all-links-cut`](all-links-cut.md) | Mended |
 | [`lossy-zone-flaps`](lossy-zone-flaps.md) | Mended |
 | [`shortage-without-queue`](shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](crash-in-a-shortage.md) | Open |
@@ -585,7 +585,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`starter-takes-a-stale-word`](starter-takes-a-stale-word.md) | Mended |
 | [`repair-hides-a-loss`](repair-hides-a-loss.md) | Mended |
 | [`last-change-comes-late`](last-change-comes-late.md) | Mended |
-| [`lossy-and-short`](lossy-and-short.md) | Open |
+| [`lossy-and-short`](lossy-and-short.md) | Mended |
 | [`needless-detour`](needless-detour.md) | Mended |
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
