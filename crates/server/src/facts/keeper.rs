@@ -13,6 +13,7 @@ use surefoot_store::facts::{ACCEPTED_LOSS, Append, Page};
 use tokio::runtime::Handle;
 
 use super::fence::Gate;
+use super::turns::Racer;
 use super::{Change, Edit, Job, Outcome, receipts, seen, shown};
 use crate::api::MAX_BULK;
 use crate::http::problem::Refusal;
@@ -38,6 +39,7 @@ pub struct Keeper {
     runtime: Handle,
     port: FactsPort,
     gate: Gate,
+    racer: Racer,
     failures: Failures,
 }
 
@@ -48,6 +50,7 @@ impl Keeper {
             runtime: Handle::current(),
             port,
             gate: Gate::default(),
+            racer: Racer::default(),
             failures: Failures::default(),
             hub,
         }
@@ -79,8 +82,9 @@ impl Keeper {
                 Job::Read(read) => reads.push(read),
             }
         }
-        let outcome =
-            self.synchronize(&mut changes).and_then(|()| self.check_primary(!reads.is_empty()));
+        let outcome = self.synchronize(&mut changes);
+        self.racer.end_turn(&self.hub, &self.runtime);
+        let outcome = outcome.and_then(|()| self.check_primary(!reads.is_empty()));
         *self.hub.facts.trouble.lock() = outcome.as_ref().err().map(|why| format!("{why:#}"));
         match &outcome {
             Ok(()) => _ = self.failures.clear(),
@@ -110,6 +114,7 @@ impl Keeper {
 
     /// The `changes` that are left after an error may or may not have been made.
     fn synchronize(&mut self, changes: &mut Vec<Change>) -> Result<()> {
+        let began = Instant::now();
         loop {
             let doubt = self.catch_up()?;
             changes.retain(|it| !it.reply.is_closed());
@@ -131,8 +136,8 @@ impl Keeper {
                 self.renew()?;
                 continue;
             }
-            if !changes.is_empty() {
-                self.try_changes(changes, doubt.is_some())?;
+            if !changes.is_empty() && !self.racer.give_way(&self.hub) {
+                self.try_changes(changes, doubt.is_some(), began)?;
             }
             if changes.is_empty() && doubt.is_none() {
                 return Ok(());
@@ -216,7 +221,12 @@ impl Keeper {
     }
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
-    fn try_changes(&mut self, changes: &mut Vec<Change>, is_in_doubt: bool) -> Result<()> {
+    fn try_changes(
+        &mut self,
+        changes: &mut Vec<Change>,
+        is_in_doubt: bool,
+        began: Instant,
+    ) -> Result<()> {
         let unix_ms = self.runtime.block_on(self.hub.unix_ms()).context(NO_DATE)?;
         // However long this thread then stalls, the commit fails if any later change has been made.
         let is_late = |it: &mut Change| it.expires_unix_ms.is_some_and(|it| it < unix_ms);
@@ -259,6 +269,9 @@ impl Keeper {
                     Some(writer) => _ = it.reply.send(Ok(Outcome::PassOn(writer, it.edits))),
                     None => changes.push(it),
                 }
+            }
+            if !changes.is_empty() {
+                self.racer.lose(&self.hub, &self.runtime, began.elapsed());
             }
             return Ok(());
         }

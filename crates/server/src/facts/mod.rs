@@ -7,6 +7,7 @@ mod keeper;
 pub mod loans;
 pub mod receipts;
 pub mod seen;
+pub mod turns;
 pub mod witnesses;
 pub mod writer;
 
@@ -94,6 +95,7 @@ pub struct Handle {
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
+    pub turns: turns::Turns,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
@@ -112,6 +114,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         informed_in,
         trouble,
         borrowing,
+        turns: turns::Turns::default(),
     };
     (handle, jobs)
 }

@@ -129,6 +129,10 @@ pub async fn witness(State(hub): Shared, Json(position): Json<u64>) -> Answer<()
     facts::witnesses::witness(&hub, position).await
 }
 
+pub async fn hear_of_turn(State(hub): Shared, Json(word): Json<facts::turns::Word>) {
+    hub.facts.turns.hear(word);
+}
+
 pub async fn passed_on(
     State(hub): Shared,
     Json(change): Json<facts::writer::PassedOn>,

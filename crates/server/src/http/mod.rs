@@ -49,7 +49,7 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
-use crate::facts::{loans, seen, witnesses, writer};
+use crate::facts::{loans, seen, turns, witnesses, writer};
 use crate::hub::Hub;
 use crate::{Config, api, origin, route};
 
@@ -118,6 +118,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(patch::RESIDENTS_PATH, post(patch::residents))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(witnesses::WITNESS_PATH, post(facts::witness))
+        .route(turns::TURN_PATH, post(facts::hear_of_turn))
         .route(loans::LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
 }

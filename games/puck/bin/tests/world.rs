@@ -6,6 +6,8 @@ mod studio;
 
 #[path = "world/losses.rs"]
 mod losses;
+#[path = "world/races.rs"]
+mod races;
 #[path = "world/refusals.rs"]
 mod refusals;
 #[path = "world/revisions.rs"]
