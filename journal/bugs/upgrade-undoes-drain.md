@@ -24,7 +24,7 @@ The new `drain` cannot hear an old server say that it is empty, so it fails rath
 
 ## Tests
 
-Only the tester's script shows it, and that needs the old programs, so CI has no test. A test with a stand-in went with [`patch-drains-restarted`](patch-drains-restarted.md), which it had asserted.
+`a_patch_drains_a_server_of_the_previous_release_again`, in `sdk/host/tests/tally/patches.rs`, fails without the fix. CI has no old programs, so a proxy makes one server's answers look like theirs, and a restart makes it forget its drain.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 //! What `patch` refuses before it closes the world, and what it leaves as it was.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 
 use surefoot::server::api::Release;
 
@@ -104,6 +106,62 @@ fn a_patch_does_not_drain_a_server_that_has_restarted_meanwhile() {
     world.patch(&next, &[], 0);
     let status = restarted.status().unwrap();
     assert_ne!(format!("{:?}", status.servers[1].loads[0].condition), "Draining");
+}
+
+/// An address at which `server` seems to be of `9f52cbd2`, whose answers lack one field.
+fn disguise_as_old(server: SocketAddr) -> SocketAddr {
+    fn relay(mut from: &TcpStream, mut to: &TcpStream) {
+        let (field, mut buffer) = (b"lists_residents", vec![0; 1 << 16]);
+        while let Ok(len @ 1..) = from.read(&mut buffer) {
+            let found = buffer[..len].windows(field.len()).position(|it| it == field);
+            found.inspect(|at| buffer[*at] = b'_');
+            _ = to.write_all(&buffer[..len]);
+        }
+        _ = to.shutdown(Shutdown::Both);
+    }
+    let listener = TcpListener::bind((server.ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(server) else { continue };
+            std::thread::spawn(move || {
+                std::thread::scope(|scope| {
+                    scope.spawn(|| relay(&client, &server));
+                    relay(&server, &client);
+                });
+            });
+        }
+    });
+    address
+}
+
+/// Such a server passes nothing on to its next process, for which a restart stands here.
+#[test]
+fn a_patch_drains_a_server_of_the_previous_release_again() {
+    let mut world = World::new();
+    let disguise = disguise_as_old(world.admin.status().unwrap().servers[3].member.admin);
+    world.studio.restart(3, || {
+        let mut command = world.first.server();
+        command.env("SUREFOOT__ADMIN__ADVERTISE", disguise.to_string());
+        command
+    });
+    wait_until("all know it by that address", || {
+        let mut statuses = (0..4).map(|id| world.studio.client_of(id).status());
+        statuses.all(|it| {
+            it.is_ok_and(|it| it.is_protected() && it.servers[3].member.admin == disguise)
+        })
+    });
+    world.cli(&world.first, "drain 3", 0);
+    let next = world.build("-DVERSION=2");
+    world.patch(&next, &["--keep-closed"], 0);
+    world.studio.restart(3, || next.server());
+    let restarted = world.studio.client_of(3);
+    wait_until("it is back", || restarted.status().is_ok());
+    let report = world.patch(&next, &[], 0);
+    assert!(report.contains("Server 3 was being drained, and is again."), "{report}");
+    wait_until("it holds nothing, and takes nothing", || {
+        restarted.status().is_ok_and(|it| it.servers[3].loads[0].is_drained)
+    });
 }
 
 #[test]
