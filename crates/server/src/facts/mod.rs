@@ -5,13 +5,15 @@ mod fence;
 mod holding;
 mod keeper;
 pub mod loans;
+mod quorum;
 pub mod receipts;
 pub mod seen;
 pub mod turns;
 pub mod witnesses;
 pub mod writer;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -92,6 +94,8 @@ pub struct Handle {
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
+    /// See [`seen::Seen::remembers`].
+    remembers: AtomicBool,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
@@ -112,6 +116,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         vouched: AtomicU64::new(0),
         held,
         informed_in,
+        remembers: AtomicBool::new(false),
         trouble,
         borrowing,
         turns: turns::Turns::default(),
@@ -120,10 +125,10 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
-/// facts, or the first attempt to read them has failed.
-pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
+/// facts, or the first attempt to read them has failed. See [`seen::load`] for `is_sealed`.
+pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>, is_sealed: bool) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
-    hub.facts.position.store(seen::load(hub), Relaxed);
+    seen::load(hub, is_sealed);
     hub.facts.holding.get_or_init(|| Holding::new(layout).into());
     let port = FactsPort::new(&hub.store);
     let (silence, mut keeper) = (port.silence(), Keeper::new(hub.clone(), port));
@@ -231,8 +236,8 @@ impl Handle {
     fn seen(&self) -> seen::Seen {
         // The position is read last, so that it takes in all that the others say.
         let informed_in = *self.informed_in.lock();
-        let held = *self.held.borrow();
-        seen::Seen { position: self.position.load(Relaxed), held, informed_in }
+        let (held, remembers) = (*self.held.borrow(), self.remembers.load(Acquire));
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in, remembers }
     }
 
     fn has_published(&self) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,9 +16,10 @@ use surefoot_node::map::ServerId;
 use surefoot_node::status::{Condition, Load};
 use surefoot_node::store::Run;
 use surefoot_service::Failures;
-use surefoot_service::file::Draft;
+use surefoot_service::file::{Draft, replace};
 use tokio::time::timeout;
 
+use super::quorum::Quorum;
 use crate::hub::Hub;
 use crate::serve::process;
 
@@ -29,8 +30,6 @@ pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
 const INFORMED_VARIABLE: &str = "SUREFOOT_FACTS_INFORMED";
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 pub(super) const SEEN_WITHIN: Duration = Duration::from_millis(300);
-/// So many peers note a change before it is confirmed, beside the server that has made it.
-pub(super) const WITNESSES: usize = 2;
 pub(super) const SAVED_WITHIN: Duration = Duration::from_millis(200);
 /// For the changes of which a server is no witness.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
@@ -42,6 +41,9 @@ pub struct Seen {
     pub held: Option<u64>,
     /// Its position takes in every change that was confirmed before this run of the store.
     pub informed_in: Option<Run>,
+    /// Whether its position takes in every change of which this server was ever a witness.
+    #[serde(default)]
+    pub remembers: bool,
 }
 
 pub fn peers(hub: &Hub) -> Vec<ServerId> {
@@ -70,15 +72,15 @@ pub async fn get_informed(hub: &Hub, run: Run) {
         hub.facts.position.fetch_max(position, Relaxed);
         return note_informed(hub, run);
     }
-    let peers = peers(hub);
-    let answers = exchange(hub, peers.clone()).await;
-    // A server that has run all along has followed the store, so a dead zone need not stop every door.
-    let has_run_on = hub.facts.informed_in.lock().is_some();
-    let has_heard = |up: Vec<ServerId>| up.iter().all(|it| answers.contains_key(it));
-    let is_enough = answers.len() >= peers.len().div_ceil(2)
-        && (answers.len() + WITNESSES >= peers.len()
-            || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
-    if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
+    let quorum = Quorum::of(hub);
+    let members = quorum.members().len();
+    let mut heard = exchange(hub, quorum.members().filter(|it| *it != hub.me.id).collect()).await;
+    heard.insert(hub.me.id, hub.facts.seen());
+    let unknown = quorum.members().filter(|it| heard.get(it).is_none_or(|it| !it.remembers));
+    // Once all have answered, there is nobody to wait for.
+    let is_enough = heard.len() == members
+        || 2 * heard.len() > members && !quorum.is_met_by(&unknown.collect());
+    if is_enough || heard.values().any(|it| it.informed_in == Some(run)) {
         note_informed(hub, run);
     }
 }
@@ -86,6 +88,7 @@ pub async fn get_informed(hub: &Hub, run: Run) {
 /// A run cannot go back, so this also holds for a process that replaces this one, as at a patch.
 pub(super) fn note_informed(hub: &Hub, run: Run) {
     *hub.facts.informed_in.lock() = Some(run);
+    hub.facts.remembers.store(true, Release);
     let informed = json!([hub.cluster.id, run, hub.facts.position.load(Relaxed)]);
     process::pass_on(INFORMED_VARIABLE, informed.to_string());
 }
@@ -94,11 +97,6 @@ fn inherited_position(hub: &Hub, run: Run) -> Option<u64> {
     let (cluster, of, position): (u64, Run, u64) =
         serde_json::from_str(&std::env::var(INFORMED_VARIABLE).ok()?).ok()?;
     (cluster == hub.cluster.id && of == run).then_some(position)
-}
-
-/// The fewest that a confirmed change has, with the server that has made it.
-pub(super) fn witnesses_among(members: usize) -> usize {
-    (members - 1).clamp(2, WITNESSES + 1).min(members)
 }
 
 /// Swaps positions with those peers.
@@ -148,15 +146,28 @@ pub fn noted_in(data: &Path, cluster: u64) -> std::io::Result<u64> {
     }
 }
 
-/// The position on this server's disk, or 0 if that has none.
-pub fn load(hub: &Hub) -> u64 {
-    // A damaged disk is as good as an empty one, and the peers are asked in either case.
-    noted_in(&hub.config.data, hub.cluster.id)
-        .inspect_err(|why| tracing::warn!("cannot read {}: {why}", file(hub).display()))
-        .unwrap_or(0)
+/// While this file exists, the position on the disk may lack what the server had noted before.
+fn mark_of_forgetting(hub: &Hub) -> PathBuf {
+    file(hub).with_extension("unsure")
+}
+
+/// Takes the position from this server's disk. That may be an old or an empty one, unless it `is_sealed`
+/// by the last process.
+pub fn load(hub: &Hub, is_sealed: bool) {
+    let noted = noted_in(&hub.config.data, hub.cluster.id)
+        .inspect_err(|why| tracing::warn!("cannot read {}: {why}", file(hub).display()));
+    let mark = mark_of_forgetting(hub);
+    let remembers = is_sealed && noted.is_ok() && !mark.exists();
+    // This process may seal the disk before it has been informed.
+    if !remembers && let Err(why) = replace(&mark, b"") {
+        tracing::warn!("cannot write {}: {why}", mark.display());
+    }
+    hub.facts.position.store(noted.unwrap_or(0), Relaxed);
+    hub.facts.remembers.store(remembers, Release);
 }
 
 fn save(hub: &Hub) -> anyhow::Result<()> {
+    let remembers = hub.facts.remembers.load(Acquire);
     let position = hub.facts.position.load(Relaxed);
     if position > *hub.facts.saved.borrow() {
         let line = format!("{position:20}\n");
@@ -172,6 +183,9 @@ fn save(hub: &Hub) -> anyhow::Result<()> {
             file.sync_data()?;
         }
         hub.facts.saved.send_replace(position);
+    }
+    if remembers && mark_of_forgetting(hub).exists() {
+        std::fs::remove_file(mark_of_forgetting(hub))?;
     }
     Ok(())
 }

@@ -12,7 +12,8 @@ use surefoot_node::map::ServerId;
 use tokio::time::{sleep, timeout};
 
 use super::keeper::POLL_EVERY;
-use super::seen::{self, SAVED_WITHIN, SEEN_WITHIN, WITNESSES};
+use super::quorum::{Quorum, WITNESSES};
+use super::seen::{self, SAVED_WITHIN, SEEN_WITHIN};
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
 
@@ -58,25 +59,22 @@ async fn find_enough(hub: &Hub, position: u64) {
     }
 }
 
-/// Asks each server that is up in turn, until three are `found`. Returns whether they are enough.
+/// Asks each server that is up in turn, until three are `found` and they are a quorum. Returns whether
+/// they are enough.
 async fn ask_around(hub: &Hub, position: u64, found: &mut BTreeSet<ServerId>) -> bool {
     let Some(mut up) = seen::peers_that_are_up(hub).await else { return false };
     up.insert(0, hub.me.id);
+    let quorum = Quorum::of(hub);
     let unasked = Vec::from_iter(up.iter().copied().filter(|it| !found.contains(it)));
     let mut unasked = &unasked[..];
-    while found.len() <= WITNESSES && !unasked.is_empty() {
+    while (found.len() <= WITNESSES || !quorum.is_met_by(found)) && !unasked.is_empty() {
+        let lacking = WITNESSES.saturating_sub(found.len()) + 1;
         let next;
-        (next, unasked) = unasked.split_at(unasked.len().min(WITNESSES + 1 - found.len()));
+        (next, unasked) = unasked.split_at(unasked.len().min(lacking));
         found
             .extend(join_all(next.iter().map(|it| ask(hub, *it, position))).await.iter().flatten());
     }
-    are_enough(found.len(), up.len(), seen::peers(hub).len() + 1)
-}
-
-/// Any servers that satisfy [`seen::get_informed`] must include a witness, or else one that has run on in
-/// touch with this one. Two witnesses suffice only where one crash leaves no third.
-fn are_enough(witnesses: usize, up: usize, members: usize) -> bool {
-    up >= members.div_ceil(2) && witnesses >= seen::witnesses_among(members)
+    quorum.is_half(up.len()) && quorum.is_met_by(found)
 }
 
 async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {
@@ -102,18 +100,5 @@ async fn note(hub: &Hub, position: u64) -> Answer<()> {
     match join(seen::save_soon(hub, position), timeout(SAVED_WITHIN, held)).await {
         (true, Ok(true)) => Ok(()),
         _ => Err(Refusal::unavailable("this server lacks the change, or cannot note it")),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::are_enough;
-
-    #[test]
-    fn a_change_needs_three_servers_and_half_of_all_but_rides_out_a_crash() {
-        for (members, least) in [(2, 2), (3, 2), (4, 3), (5, 3), (6, 3), (8, 4), (9, 5)] {
-            assert_eq!((1..).find(|up| are_enough(3.min(*up), *up, members)), Some(least));
-        }
-        assert!(!are_enough(2, 5, 5));
     }
 }

@@ -4,7 +4,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use super::*;
 
-/// Server 0 is the writer, so it can pass nothing on.
+const WINDS: i64 = 32;
+
+/// Server 0 is the writer, so it can pass nothing on. A small change that waits for its witnesses leaves
+/// a gap, so many are under way at once.
 #[test]
 fn a_large_change_is_made_while_small_ones_flow_through_another_server() {
     let mut studio = Studio::new();
@@ -19,19 +22,24 @@ fn a_large_change_is_made_while_small_ones_flow_through_another_server() {
         let deadline = Instant::now() + Duration::from_secs(120);
         while !is_over.load(Relaxed) && Instant::now() < deadline {
             let is_made = other.change_facts([at(&format!("wind-{nth}"), -nth)]).is_ok();
+            std::thread::sleep(Duration::from_micros(700 * nth.unsigned_abs()));
             small_changes.fetch_add(is_made.into(), Relaxed);
         }
     };
     let outcome = std::thread::scope(|scope| {
-        (1..=8).for_each(|nth| _ = scope.spawn(move || blow(nth)));
+        (1..=WINDS).for_each(|nth| _ = scope.spawn(move || blow(nth)));
         let outcome = (0..3).try_for_each(|_| {
             let before = small_changes.load(Relaxed);
             wait_until("small changes flow", || small_changes.load(Relaxed) > before + 50);
-            writer.change_facts((0..2_048).map(|it| at(&format!("tree-{it}"), it))).map(drop)
+            writer
+                .change_facts(
+                    (0..4_096).map(|it| at(&format!("{}tree-{it}", "forest/".repeat(12)), it)),
+                )
+                .map(drop)
         });
         is_over.store(true, Relaxed);
         outcome
     });
     outcome.unwrap();
-    assert_eq!(admin.facts().unwrap().len(), 2_048 + 8);
+    assert_eq!(admin.facts().unwrap().len(), 4_096 + WINDS as usize);
 }

@@ -63,3 +63,36 @@ fn an_acceptance_with_no_edits_needs_no_witness() {
     refusal(put(&studio, 2));
     studio.client_of(0).accept_loss_of_facts().unwrap();
 }
+
+#[test]
+fn witnesses_that_have_lost_their_disks_do_not_vouch_for_an_old_store() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
+    let [file, old] = ["store/players.redb", "old"].map(|it| studio.path(it));
+    studio.kill_store();
+    std::fs::copy(&file, &old).unwrap();
+    studio.start_store(server);
+    wait_until("all use the store", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
+    studio.signal(0, "STOP");
+    let shut = [door("door", OpenDoor::region(), WorldTime(2))];
+    wait_until("the three others confirm one", || {
+        studio.client_of(3).change_facts(shut.clone()).is_ok()
+    });
+    studio.crash();
+    std::fs::copy(&old, &file).unwrap();
+    for id in [1, 2] {
+        std::fs::remove_dir_all(studio.path(&format!("data-{id}"))).unwrap();
+    }
+    studio.start(server, 3);
+    let is_in_doubt = |id| match studio.client_of(id).facts() {
+        Ok(old) => panic!("server {id} gives {old:?}"),
+        Err(why) => why.to_string().contains("may know of later facts"),
+    };
+    wait_until("all have asked their peers", || (0..3).all(is_in_doubt));
+    // The last to start finds the others at once, and they ask again ten times a second.
+    let until = Instant::now() + Duration::from_secs(2);
+    while Instant::now() < until {
+        (0..3).for_each(|id| _ = is_in_doubt(id));
+    }
+}
