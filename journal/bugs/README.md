@@ -378,6 +378,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`directory-slows-login`](directory-slows-login.md) | Mended |
 | [`relayed-ipv6-sees-nobody`](relayed-ipv6-sees-nobody.md) | Mended |
 | [`store-outage-hides-kick`](store-outage-hides-kick.md) | Mended |
+| [`cut-off-zone-confirms-fact`](cut-off-zone-confirms-fact.md) | Mended |
+| [`empty-disk-vouches-for-facts`](empty-disk-vouches-for-facts.md) | Mended |
+| [`large-change-starves`](large-change-starves.md) | Mended |
 
 ## Found before `9f52cbd2`
 
