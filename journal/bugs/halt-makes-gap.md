@@ -15,13 +15,13 @@ The rules have one kind of event, and do not call `surefoot_emitting`. Nine word
 ## Fix
 
 Such a call is repeated on a copy with one more event. If that count stays, the call does not set it, and there is no gap. The trial can only take a gap away, so it invents no event.
-It is made only if the rules have borne it in [their rehearsal](../decisions/finding-events.md#rehearsing-marks).
+It is made only if the rules have borne it at a halt in [their rehearsal](../decisions/finding-events.md#rehearsing-marks).
 
 Nearness to what `spawn` gives was rejected. This halt leaves the state as near to that as a respawn does that keeps a score.
 
 ## Elsewhere
 
-A player whose count equals the ring's size is mended with it. Rules that crash on a higher count still get the gap: see [`unannounced-events`](unannounced-events.md).
+A player whose count equals the ring's size is mended with it. Rules that crash on a higher count, or whose rehearsal meets no halt, still get the gap: see [`unannounced-events`](unannounced-events.md).
 
 ## Tests
 

@@ -15,7 +15,7 @@ The rules do not call `surefoot_emitting`. Each step asserts that the slots from
 ## Fix
 
 - A server or a simulator rehearses each kind of mark in a child process before play, and uses none that has crashed there (`crates/game/src/events/marks.rs`).
-- That run is only a sample. If a trial still crashes, the watchdog names no player. It seals the disks, and the server starts afresh in the same process with no trials.
+- That run is only a sample. If a trial still crashes, the watchdog names no player. It seals the disks, and the server starts afresh in the same process without that mark.
 
 [The decision](../decisions/finding-events.md#rehearsing-marks) has the options.
 

@@ -1,6 +1,6 @@
 # `unannounced-events`
 
-Open. Rules in C that do not call `surefoot_emitting` can lose or repeat events when they reset their player. So can rules that emit on a thread of their own. If such rules in C check their events against the rest of the state, a halt can give a false gap, and each server may restart itself once.
+Open. Rules in C that do not call `surefoot_emitting` can lose or repeat events when they reset their player. So can rules that emit on a thread of their own. In such rules in C, a rare halt can give a false gap. If they check their events against the rest of the state, any halt can, and servers may restart themselves.
 
 It is what [`reset-wipes-own-events`](reset-wipes-own-events.md), [`checkpoint-hides-events`](checkpoint-hides-events.md) and [`altered-event-overruns-table`](altered-event-overruns-table.md) leave. It shows as the first two did, or as [`plain-fields-hide-events`](plain-fields-hide-events.md) and [`respawn-overflow-has-no-gap`](respawn-overflow-has-no-gap.md) did. An event from another thread is lost if the reset leaves the count as it was.
 

@@ -64,7 +64,7 @@ The fourth mark crashed sound rules too (`spare-slot-ends-server`). No mark suit
 | Rehearse in the fingerprint's run | Clients make that run too, and cannot survive a crash. A server's thread would be held with any lock that the game had taken |
 | Learn before play whether the rules ever reset | No sample is sure to meet a respawn, and a wrong "never" loses events in silence |
 | Only restart without trials after a crash | Each server would restart once after every start |
-| **Rehearse in a forked child, and restart without trials if that was not enough** | A few forks at each start |
+| **Rehearse in a forked child, and restart without that mark if that was not enough** | A few forks at each start |
 
-A crash in the rehearsal is sure evidence, and its absence is not. So the two marks that find events are used unless they have crashed. The one that only rules out a gap is used only if it has passed.
+A crash in the rehearsal is sure evidence, and its absence is not. So the two marks that find events are used unless they have crashed. The one that only rules out a gap is used only if it has passed at a halt.
 If the run meets no event, the mark is a made-up one. Rules that crash only because of that value lose a trial which they could have borne.

@@ -29,7 +29,7 @@ impl Emitted {
         callback: impl Fn(&mut G::State),
     ) {
         let Some(layout) = game.events() else { return };
-        let repeat = |state: &mut _| guard.run_trial(session, call, || callback(state));
+        let repeat = |state: &mut _, mark| guard.run_trial(session, call, mark, || callback(state));
         let Some(found) = layout.emitted(watch, (before, after), repeat) else { return };
         let FoundEvents { overwritten, kept, is_unsure } = found;
         self.is_unsure |= is_unsure;

@@ -2,9 +2,9 @@
 
 use bytemuck::{Pod, bytes_of};
 
-use super::EventsLayout;
 use super::listener::{self, Emit, EventListener};
 use super::resets::{Call, ResetWatch, is_blank};
+use super::{EventsLayout, Marks};
 
 /// What one step or command has emitted.
 #[derive(Debug, Default, PartialEq)]
@@ -25,13 +25,13 @@ impl EventsLayout {
     }
 
     /// What the call that was just listened to has emitted, as it made `after` of `before`. `repeat`
-    /// makes the same call on another state, and says whether it returned.
+    /// makes the same call on a state with that mark, and says whether it returned.
     #[inline(always)]
     pub fn emitted<S: Pod>(
         self,
         watch: &mut ResetWatch,
         (before, after): (&S, &S),
-        mut repeat: impl FnMut(&mut S) -> bool,
+        mut repeat: impl FnMut(&mut S, Marks) -> bool,
     ) -> Option<FoundEvents> {
         let (old, new) = (bytes_of(before), bytes_of(after));
         let (had, has) = (self.count(old), self.count(new));
@@ -124,7 +124,7 @@ mod tests {
     use bytemuck::{Zeroable, bytes_of_mut};
 
     use super::*;
-    use crate::{Events, Marks};
+    use crate::Events;
 
     type State = Events<u8, 2>;
 
@@ -135,7 +135,7 @@ mod tests {
         let listener = layout.listen(&state);
         step(&mut state);
         drop(listener);
-        let repeat = |it: &mut State| {
+        let repeat = |it: &mut State, _| {
             step(it);
             is_repeated = true;
             true
@@ -193,7 +193,7 @@ mod tests {
         let mut state = [State::zeroed(), spawn()];
         let _listener = layout.listen(&state);
         state[0].emit(7);
-        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), |_| true);
+        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), |_, _| true);
         assert_eq!(found, Some(FoundEvents { kept: vec![vec![7]], ..FoundEvents::default() }));
     }
 
@@ -214,7 +214,7 @@ mod tests {
         Vec::from_iter(steps.iter().map(|step| {
             let before = state;
             step(&mut state);
-            let repeat = |it: &mut Plain| {
+            let repeat = |it: &mut Plain, _| {
                 step(it);
                 true
             };

@@ -31,6 +31,7 @@ pub(super) struct Call<'a, S> {
 
 /// An event to put in a slot that does not hold it.
 struct Mark {
+    kind: Marks,
     slot: Range<usize>,
     event: Vec<u8>,
 }
@@ -54,7 +55,7 @@ impl ResetWatch {
         &mut self,
         call: Call<S>,
         has_sign: bool,
-        repeat: impl FnOnce(&mut S) -> bool,
+        repeat: impl FnOnce(&mut S, Marks) -> bool,
     ) -> Option<bool> {
         let verdict = self.judge(call, has_sign, repeat);
         self.has_seen_reset |= verdict == Some(true);
@@ -65,7 +66,7 @@ impl ResetWatch {
         &self,
         call: Call<S>,
         has_sign: bool,
-        repeat: impl FnOnce(&mut S) -> bool,
+        repeat: impl FnOnce(&mut S, Marks) -> bool,
     ) -> Option<bool> {
         let (layout, old, new) = (call.layout, bytes_of(call.before), bytes_of(call.after));
         let (had, has, slots) = (layout.count(old), layout.count(new), layout.slots as u64);
@@ -86,11 +87,11 @@ impl ResetWatch {
             old[slot.clone()] != new[slot.clone()] && !is_blank(&new[slot])
         };
         let has_sign = has_sign || has <= slots && (0..had).any(is_rewritten);
-        let Mark { slot, event } = self.mark(layout, old, has, has_sign)?;
+        let Mark { kind, slot, event } = self.mark(layout, old, has, has_sign)?;
         let mut trial = *call.before;
         bytes_of_mut(&mut trial)[slot.clone()].copy_from_slice(&event);
         let listener = EventListener::of_trial(layout, bytes_of(&trial));
-        let has_returned = repeat(&mut trial);
+        let has_returned = repeat(&mut trial, kind);
         drop(listener);
         let emits = listener::take().emits;
         let is_wiped = if slot == layout.slot(had - 1) && is_last_held || has < slots {
@@ -109,23 +110,26 @@ impl ResetWatch {
         let (had, slots) = (layout.count(old), layout.slots as u64);
         let last = layout.slot(had - 1);
         if layout.is_opaque {
-            return self.marks.in_last_slot.then(|| Mark {
+            return self.marks.has(Marks::IN_LAST_SLOT).then(|| Mark {
+                kind: Marks::IN_LAST_SLOT,
                 event: old[last.clone()].iter().map(|it| !it).collect(),
                 slot: last,
             });
         }
         // Only what the rules have emitted, and by choice for this player.
-        let mark = |slot: Range<usize>| {
+        let mark = |kind, slot: Range<usize>| {
             let held = layout.since(0, old).1;
             let mut events = held.chain(self.samples.iter().map(Vec::as_slice));
-            Some(Mark { event: events.find(|it| **it != old[slot.clone()])?.into(), slot })
+            let event = events.find(|it| self.marks.has(kind) && **it != old[slot.clone()])?;
+            Some(Mark { kind, event: event.into(), slot })
         };
         // Rules that never reset the field are never shown a changed event.
-        let may_change = self.marks.in_last_slot && (self.has_seen_reset || has_sign);
+        let may_change = self.has_seen_reset || has_sign;
         let has_spare_slot = has < slots || layout.is_announced && had < slots;
-        let may_add = self.marks.in_spare_slot && has_spare_slot;
-        let in_last = may_change.then(|| mark(last)).flatten();
-        in_last.or_else(|| may_add.then(|| mark(layout.slot(slots - 1)))?)
+        let in_last = may_change.then(|| mark(Marks::IN_LAST_SLOT, last)).flatten();
+        in_last.or_else(|| {
+            has_spare_slot.then(|| mark(Marks::IN_SPARE_SLOT, layout.slot(slots - 1)))?
+        })
     }
 
     /// Whether a call by rules that announce nothing looks like a respawn, in which no trial could
@@ -135,7 +139,7 @@ impl ResetWatch {
         &self,
         call: Call<S>,
         verdict: Option<bool>,
-        repeat: impl FnOnce(&mut S) -> bool,
+        repeat: impl FnOnce(&mut S, Marks) -> bool,
     ) -> bool {
         let (layout, old, new) = (call.layout, bytes_of(call.before), bytes_of(call.after));
         let (had, has) = (layout.count(old), layout.count(new));
@@ -143,20 +147,20 @@ impl ResetWatch {
             && had == has
             && (1..=layout.slots as u64).contains(&has)
             && is_mostly_zeroed(layout.bytes(), old, new)
-            && !(self.marks.one_more_event && keeps_a_higher_count(call, repeat))
+            && !(self.marks.has(Marks::ONE_MORE_EVENT) && keeps_a_higher_count(call, repeat))
     }
 }
 
 /// Such a call has not set the count, as a respawn would. The opposite proves nothing, since rules may
 /// respawn at that count.
-fn keeps_a_higher_count<S: Pod>(call: Call<S>, repeat: impl FnOnce(&mut S) -> bool) -> bool {
+fn keeps_a_higher_count<S: Pod>(call: Call<S>, repeat: impl FnOnce(&mut S, Marks) -> bool) -> bool {
     let (layout, old, mut trial) = (call.layout, bytes_of(call.before), *call.before);
     let had = layout.count(old);
     marks::append(layout, bytes_of_mut(&mut trial), &old[layout.slot(had - 1)]);
-    repeat(&mut trial) && layout.count(bytes_of(&trial)) == had + 1
+    repeat(&mut trial, Marks::ONE_MORE_EVENT) && layout.count(bytes_of(&trial)) == had + 1
 }
 
-fn is_mostly_zeroed(field: Range<usize>, old: &[u8], new: &[u8]) -> bool {
+pub(super) fn is_mostly_zeroed(field: Range<usize>, old: &[u8], new: &[u8]) -> bool {
     let (mut set, mut zeroed) = (0, 0);
     for part in [0..field.start, field.end..old.len()] {
         let words = old[part.clone()].chunks(4).zip(new[part].chunks(4));

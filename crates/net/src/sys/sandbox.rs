@@ -9,9 +9,10 @@ use super::check;
 
 /// `exit(0)` in the code must not pass for its return.
 const RETURNED: libc::c_int = 86;
+const LOOP_AFTER: libc::timeval = libc::timeval { tv_sec: 0, tv_usec: 500_000 };
 const PATIENCE_S: libc::c_uint = 1;
 
-pub(crate) fn returns_in_a_child(code: &dyn Fn()) -> Option<bool> {
+pub(crate) fn returns_in_a_child(code: &dyn Fn() -> bool) -> Option<bool> {
     // SAFETY: the child has only this thread, so `code` may wait for ever for a lock or for a helper.
     // The alarm ends that, and nothing that the child does to its memory reaches ours.
     let child = check(unsafe { libc::fork() }).ok()?;
@@ -22,15 +23,21 @@ pub(crate) fn returns_in_a_child(code: &dyn Fn()) -> Option<bool> {
             libc::close(libc::STDERR_FILENO);
             set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
             // A crash reporter in the game's library has nothing to report here.
-            for signal in super::watched::FATAL_SIGNALS.into_iter().chain([libc::SIGALRM]) {
+            for signal in
+                super::watched::FATAL_SIGNALS.into_iter().chain([libc::SIGALRM, libc::SIGPROF])
+            {
                 libc::signal(signal, libc::SIG_DFL);
             }
+            let cpu_limit = libc::itimerval { it_interval: LOOP_AFTER, it_value: LOOP_AFTER };
+            libc::setitimer(libc::ITIMER_PROF, &raw const cpu_limit, std::ptr::null_mut());
             libc::alarm(PATIENCE_S);
-            libc::_exit(catch_unwind(AssertUnwindSafe(code)).map_or(1, |()| RETURNED))
+            let is_true = catch_unwind(AssertUnwindSafe(code)).unwrap_or(false);
+            libc::_exit(if is_true { RETURNED } else { 1 })
         }
     };
     let (_, status) = retry_on_intr(|| waitpid(Some(child), WaitOptions::empty())).ok()??;
     match status.terminating_signal() {
+        Some(libc::SIGPROF) => Some(false),
         Some(signal) if !super::watched::FATAL_SIGNALS.contains(&signal) => None,
         _ => Some(status.exit_status() == Some(RETURNED)),
     }

@@ -1,4 +1,4 @@
-//! Sound rules in C that announce no event. They halt at every other step, and never reset their events.
+//! Sound rules in C that announce no event. They halt at every other step, and most never reset their events.
 
 use surefoot::server::api::EventsRequest;
 
@@ -41,5 +41,19 @@ fn a_mark_that_crashes_only_in_play_ends_no_server_and_quarantines_nobody() {
     let world = after_an_event("-DEVENTS=4", Fault::ChecksItsSlots);
     wait_until("the event has come", || {
         world.admin.events(&EventsRequest::default()).is_ok_and(|it| it.events.len() == 1)
+    });
+}
+
+#[test]
+fn nor_does_one_that_makes_the_rules_loop() {
+    after_an_event("-DEVENTS=4", Fault::LoopsOnItsSlots);
+}
+
+#[test]
+fn the_other_marks_still_find_a_respawns_events() {
+    let world = after_an_event("-DEVENTS=4", Fault::ChecksItsCount);
+    let _playing = world.first.play(&world.admin);
+    wait_until("many have come", || {
+        world.admin.events(&EventsRequest::default()).is_ok_and(|it| it.events.len() > 15)
     });
 }

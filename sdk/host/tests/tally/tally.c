@@ -3,6 +3,7 @@
 #include <assert.h>
 #include <pthread.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 #include "surefoot.h"
@@ -23,7 +24,7 @@
 #define EVENTS 0
 #endif
 
-enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE, CHECKS_ITS_SLOTS };
+enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE, CHECKS_ITS_SLOTS, LOOPS_ON_ITS_SLOTS, CHECKS_ITS_COUNT };
 typedef struct {
     int32_t x, fault, steps, padding;
     SurefootClock clock;
@@ -50,6 +51,11 @@ static void step(const void *world, void *state, const void *input) {
     if (it->fault == CRASHES_IN_A_JOB && !pthread_create(&thread, NULL, job, it)) pthread_join(thread, NULL);
 #if EVENTS
     for (int i = 0; i < 9; i++) it->speeds[i] = it->steps % 2;
+    for (volatile bool loops = it->fault == LOOPS_ON_ITS_SLOTS && it->events[EVENTS - 1]; loops;) {}
+    if (it->fault == CHECKS_ITS_COUNT) { /* It also respawns, which leaves the field as it was. */
+        assert(it->event_count == 1);
+        if (it->steps % 10 == 1) memset(it->events, 0, sizeof it->events), it->events[0] = 1;
+    }
 #ifndef ALWAYS_CHECKS
     if (it->fault == CHECKS_ITS_SLOTS)
 #endif

@@ -22,6 +22,8 @@ pub enum Fault {
     ThrowsDice,
     LoopsInARescue,
     ChecksItsSlots,
+    LoopsOnItsSlots,
+    ChecksItsCount,
 }
 
 pub struct World {
