@@ -381,6 +381,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`cut-off-zone-confirms-fact`](cut-off-zone-confirms-fact.md) | Mended |
 | [`empty-disk-vouches-for-facts`](empty-disk-vouches-for-facts.md) | Mended |
 | [`large-change-starves`](large-change-starves.md) | Mended |
+| [`mark-loop-ends-server`](mark-loop-ends-server.md) | Mended |
+| [`one-mark-ends-all-trials`](one-mark-ends-all-trials.md) | Mended |
 
 ## Found before `9f52cbd2`
 
