@@ -92,6 +92,26 @@ fn a_client_of_a_wiped_world_ends_if_its_player_has_begun_anew_elsewhere() {
     }
 }
 
+/// To a leader that has been deposed, a login at its heir looks like one in a world that was wiped.
+#[test]
+fn a_leader_that_is_cut_off_dismisses_no_login_that_it_does_not_know() {
+    let [mut heir, mut deposed] = [(); 2].map(|()| Cluster::playing());
+    heir.players[0].log_in_again(heir.now);
+    run_s(&mut heir, 2);
+    // Its players stay in memory, and its log is all committed.
+    deposed.players.clear();
+    deposed.store.takes_no_writes = true;
+    run_s(&mut deposed, LONG_S);
+    deposed.coordinator_is_down = true;
+    deposed.players.push(heir.players.remove(0));
+    renew(&mut deposed, 0);
+    for _ in 0..300 {
+        deposed.to_peers.clear();
+        deposed.run(1);
+    }
+    assert!(!matches!(deposed.players[0].client.status(deposed.now), Status::Ended(_)));
+}
+
 #[test]
 fn a_client_that_missed_its_replacement_ends_and_does_not_throw_the_new_one_out() {
     for seconds in [1, LONG_S] {
