@@ -144,6 +144,8 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
         let (before, after) = (saved.commands.as_mut().unwrap(), found.commands.clone().unwrap());
         saved.tick = found.tick.era().first_tick();
         (saved.online, before.carried, before.earlier) = (false, after.carried, after.earlier);
+        assert_eq!(Vec::from_iter(after.crossings.iter().map(|it| it.count)), [1]);
+        before.crossings = after.crossings;
     }
     assert_eq!(found, saved);
 }
