@@ -30,6 +30,8 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | Views lack neighbours in a partial partition | [`view-server-cut-from-one`](bugs/view-server-cut-from-one.md) |
 | A source of figures keeps to a server that is cut off | [`source-stays-cut-off`](bugs/source-stays-cut-off.md) |
 | A page that was kicked keeps its gateways' slots | [`ended-page-keeps-slots`](bugs/ended-page-keeps-slots.md) |
+| A restore drops the pending commands of a player whom `validate` has refused | [`restore-drops-held-commands`](bugs/restore-drops-held-commands.md) |
+| A PostgreSQL in LATIN1 refuses some facts' names | [`latin1-refuses-names`](bugs/latin1-refuses-names.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
 | The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
 | The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
@@ -48,6 +50,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | --- | --- |
 | `patch` mixes in the settings of a `.surefoot` directory | [`patch-mixes-settings`](bugs/patch-mixes-settings.md) |
 | A server that starts without the store misses a patch that etcd has forgotten | It checks once the store answers. The test is in `testing/end-to-end/server/patched_stores.rs` |
+| Patches are counted anew after an adoption, so a way back frees a player whom `save-disks` has kept in quarantine | A planned report names its cluster too. No test |
 | `save-disks` hangs on rules that loop | It has a watchdog, and a test in `sdk/host/tests/tally/failures.rs` |
 | After a crash of the game without etcd, a disk is sealed only after 10 s | It is sealed after 100 ms. No test |
 | `resume` says "nothing was done" after it has moved shards | It refuses only before that. No test |

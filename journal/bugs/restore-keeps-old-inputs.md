@@ -6,4 +6,4 @@ The list gives the inputs that lead from a player's saved state to its failure. 
 
 An import that changes the state now takes them out of the list, as a later row after a loss already did (`alter`, in crates/node/src/serve/admin.rs). The player stays in quarantine. A deletion ends the quarantine, and so drops them too.
 
-`a_restore_takes_from_the_list_the_inputs_that_followed_the_state_it_replaces` failed first.
+`a_restore_takes_from_the_list_the_inputs_that_followed_the_state_it_replaces` fails without the fix.

@@ -14,7 +14,7 @@ The fix of [`cut-patch-keeps-quarantine`](cut-patch-keeps-quarantine.md) knew it
 
 ## Fix
 
-A planned report's message begins with the number of its patch. If that patch is also cut short after its report, which replaces the earlier one, such a player is still released.
+A planned report's message begins with the number of its patch and the ID of its cluster. If that patch is also cut short after its report, which replaces the earlier one, such a player is still released.
 
 ## Test
 

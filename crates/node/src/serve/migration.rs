@@ -16,7 +16,7 @@ use super::reads::Found;
 use super::serving::Serving;
 use crate::admin::{Failure, Request};
 use crate::context::Context;
-use crate::incident::{Call, Incident};
+use crate::incident::{Call, Cause, Incident};
 use crate::state::entry::Change;
 use crate::state::packing::pack_state;
 use crate::state::session::Session;
@@ -29,7 +29,12 @@ pub(super) fn attempt<G: Game>(
     serving: &mut Serving<G>,
     found: &Found<G>,
 ) -> Result<Option<Migrated<G>>, Failed> {
-    let outcome = run(serving, serving.session_of(found))?;
+    let session = serving.session_of(found);
+    // Its migration may have ended a server.
+    if has_failed(serving, session) {
+        return Err(Failed);
+    }
+    let outcome = session.migrated(&serving.cx.env.game, &serving.cx.env.guard);
     outcome.map_err(|incident| fail(serving, *incident))
 }
 
@@ -65,8 +70,15 @@ pub(super) fn of_import<G: Game>(
     let (mut backup, mut commands) = (Session::tombstone(id), commands.clone());
     backup.set_state_bytes(earlier_version, state).ok()?;
     backup.change_commands(|log| log.pending.clone_from(&commands.pending));
+    // A player whose present state was merely refused has shown nothing of this migration.
+    let incident = serving.replica.sessions.quarantine.incidents.get(&id);
+    let is_refused =
+        session.earlier_version().is_none() && incident.is_some_and(|it| it.cause == Cause::Error);
+    if !is_refused && has_failed(serving, &backup) {
+        return None;
+    }
     // After a failure the old bytes are imported, and whoever next needs them meets that failure.
-    let migrated = run(serving, &backup).ok()?.ok()??;
+    let migrated = backup.migrated(&serving.cx.env.game, &serving.cx.env.guard).ok()??;
     let state = if state.is_empty() { Vec::new() } else { bytes_of(&migrated.state).to_vec() };
     // A repeat must find nothing to change, even if the first has left no command pending.
     let is_repeat = session.earlier_version().is_none()
@@ -86,16 +98,6 @@ pub(super) fn of_import<G: Game>(
         oldest_token_unix_ms,
     };
     (session.has_pending_commands() || is_repeat).then_some(import)
-}
-
-type Outcome<G> = Result<Option<Migrated<G>>, Box<Incident>>;
-
-fn run<G: Game>(serving: &Serving<G>, session: &Session<G>) -> Result<Outcome<G>, Failed> {
-    // Its migration may have ended a server.
-    if has_failed(serving, session) {
-        return Err(Failed);
-    }
-    Ok(session.migrated(&serving.cx.env.game, &serving.cx.env.guard))
 }
 
 pub(super) fn has_failed<G: Game>(serving: &Serving<G>, session: &Session<G>) -> bool {

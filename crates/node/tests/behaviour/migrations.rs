@@ -3,6 +3,7 @@
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Failure, Player, Request, Response};
+use surefoot_node::incident::{Incident, ReportNumber};
 
 use crate::cluster::Cluster;
 use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS};
@@ -97,6 +98,23 @@ fn a_restore_keeps_the_pending_commands_of_any_later_version() {
             cluster.run(250);
         }
     }
+}
+
+#[test]
+fn it_keeps_those_of_a_player_whose_present_state_the_level_forbids() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1, 3);
+    let backup = Player { earlier_version: Some(1), ..read(&mut cluster, OFFLINE) };
+    patch(&mut cluster, 2);
+    command(&mut cluster, 2, 7);
+    let incident = Incident::refusal(OFFLINE, "it is in a wall");
+    for worker in cluster.servers.iter_mut().flat_map(|it| &mut it.worker) {
+        let out = &mut Default::default();
+        worker.handle_crash_report(cluster.now, ReportNumber(1), incident.clone(), out);
+    }
+    let import = begin_restore(&mut cluster, backup);
+    assert_eq!(answer(&mut cluster, import), Response::Imported(Vec::new()));
+    assert_eq!(commands(&mut cluster), (vec![(1, 6), (2, 7)], Vec::new()));
 }
 
 #[test]

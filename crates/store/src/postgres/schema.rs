@@ -9,6 +9,7 @@ const VERSION: i32 = 3;
 const EARLIER_VERSION: i32 = 2;
 /// Of `procedures.sql`. Unlike a new version, a new edition shuts out no server that a patch has yet to replace.
 const EDITION: &str = "edition 2";
+const ASK_ENCODING: &str = "select current_setting('server_encoding')";
 const FIND_VERSION: &str = "select version,
     obj_description(to_regprocedure('surefoot.unsigned(bigint)'), 'pg_proc') from surefoot.schema";
 
@@ -24,6 +25,14 @@ pub(super) use run;
 
 /// Does nothing if the tables exist.
 pub async fn create(session: &Session) -> Result<()> {
+    let found = session.client.query_typed_one(ASK_ENCODING, &[]).await?;
+    let encoding: &str = found.try_get(0)?;
+    // SQL_ASCII keeps whatever bytes it is given.
+    ensure!(
+        ["UTF8", "SQL_ASCII"].contains(&encoding),
+        "the database's encoding is {encoding}, which cannot hold every fact's name. Create it anew, \
+         with `createdb --encoding UTF8 --locale C --template template0`"
+    );
     let script = with_procedures(include_str!("schema.sql"));
     let create = async {
         match session.client.batch_execute(&script).await {

@@ -185,3 +185,21 @@ fn postgres_keeps_facts() {
     let databases = [(); 2].map(|()| Database::start());
     keeps_facts(databases.each_ref().map(Database::client));
 }
+
+#[test]
+fn no_store_is_founded_in_a_database_that_cannot_hold_every_name() {
+    let database = Database::start();
+    for encoding in ["LATIN1", "UTF8", "SQL_ASCII"] {
+        database.sql_in("postgres", "drop database surefoot with (force)");
+        let options = format!("owner surefoot encoding '{encoding}' template template0");
+        database.sql_in("postgres", &format!("create database surefoot {options}"));
+        let client = database.client();
+        if let Err(why) = client.assign(&crate::subject::founding(CLUSTER)) {
+            assert!(why.to_string().contains("encoding is LATIN1"), "{why}");
+            continue;
+        }
+        let mut port = FactsPort::new(&client);
+        write(&mut Mirror::default(), &mut port, 1, &[("門", Some(1))]);
+        assert_eq!(contents(&fresh_mirror(&mut port)), [("門", 1)]);
+    }
+}

@@ -249,8 +249,10 @@ impl Run<'_> {
         let planned = findings.failures.into_iter().filter(|it| !it.is_left_to_leader);
         let mut planned = Vec::from_iter(planned.map(|it| it.incident));
         // By this the way back tells them from those who were held already, for the same failure.
+        // `save-disks` brings those of an earlier cluster, which counted its own patches.
+        let (patch, cluster) = (self.record.patches() + 1, self.record.cluster.id);
         for it in &mut planned {
-            it.message = format!("at patch {}: {}", self.record.patches() + 1, it.message);
+            it.message = format!("at patch {patch} of cluster {cluster}: {}", it.message);
         }
         ensure!(
             planned.len() <= MAX_REPORTS,
