@@ -71,6 +71,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`unannounced-events`](unannounced-events.md) | Open |
 | [`backlog-forgotten-at-failover`](backlog-forgotten-at-failover.md) | Mended |
 | [`backup-overwritten-in-restore`](backup-overwritten-in-restore.md) | Mended |
+| [`restore-drops-held-commands`](restore-drops-held-commands.md) | Mended |
 
 ### Wrong answers
 
@@ -118,6 +119,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`moved-receipt-called-lost`](moved-receipt-called-lost.md) | Mended |
 | [`restore-keeps-old-inputs`](restore-keeps-old-inputs.md) | Mended |
 | [`unknown-after-restarts`](unknown-after-restarts.md) | Mended |
+| [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
 
 ### Tools that mislead
 
@@ -222,6 +224,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`client-outlives-view-servers`](client-outlives-view-servers.md) | Mended |
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 | [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
+| [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
 
 ### Broken promises of time
 
