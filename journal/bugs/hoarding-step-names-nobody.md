@@ -14,7 +14,7 @@ Such a call spends its time in the kernel, so the watchdog gave it 150 ms. It al
 
 ## Fix
 
-- A call is stuck once it has taken 128 MiB since it was first found to be long (`crates/server/src/lookout.rs`). The process must have grown by that much, and the calling thread must have had the page faults for it.
+- A call is stuck once it has taken 128 MiB since it was first found to be long (`crates/server/src/lookout.rs`). What [other threads may have taken](neighbours-memory-ends-server.md) does not count.
 - A stuck call is paused for five seconds, by a signal, while the watchdog reports it and seals the disks.
 
 An rlimit was rejected: the allocation that fails may be any thread's, and the engine reserves far more address space than it uses. A pause with no end was rejected too, since the thread may hold a lock of the allocator's.
@@ -26,8 +26,8 @@ A view server and `patch` find such a call as early, but leave its thread runnin
 
 ## Tests
 
-`a_call_is_stuck_once_it_has_itself_taken_much_memory`, in that file, and `a_thread_that_is_paused_in_a_call_stops_running`, in `crates/net/src/thread.rs`.
+`a_call_is_stuck_once_it_has_taken_much_memory`, in that file, and `a_thread_that_is_paused_in_a_call_stops_running`, in `crates/net/src/thread.rs`.
 
 ## Cost
 
-Two reads of `/proc` at each look that finds a long call, on the watchdog's thread.
+Five reads of `/proc` at each look that finds a long call, on the watchdog's thread.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_net::thread::{Watched, anonymous_memory, become_watchdog, sleep};
+use surefoot_net::thread::{Watched, all_page_faults, anonymous_memory, become_watchdog, sleep};
 use surefoot_node::guard::Guard;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -17,6 +17,7 @@ const SECOND_LOOK_AFTER: Duration = Duration::from_micros(500);
 /// A call that has taken this much memory is taken for a loop at once. Within [`HUNG_AFTER`] it could
 /// take gigabytes, and a server that the kernel kills for that names nobody.
 const MOST_BYTES: u64 = 128 << 20;
+const PAGE_BYTES: u64 = 4 << 10;
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 /// `Call` tells one call from every other.
@@ -123,7 +124,7 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
     }
 
     fn bytes_taken_by(&mut self, call: Call) -> Option<u64> {
-        let now = Memory { bytes: anonymous_memory()?, page_faults: self.thread.page_faults()? };
+        let now = Memory::read(&self.thread)?;
         self.memory.take_if(|it| it.0 != call);
         Some(now.taken_since(self.memory.get_or_insert((call, now)).1))
     }
@@ -144,19 +145,31 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
     }
 }
 
+/// The kernel counts bytes only for a whole process, and page faults for each thread.
 #[derive(Clone, Copy)]
 struct Memory {
-    /// Of the whole process.
     bytes: u64,
     /// Of the watched thread.
-    page_faults: u64,
+    own_faults: u64,
+    /// Of all other threads: no more than when `bytes` was read, and no fewer.
+    other_faults: [u64; 2],
 }
 
 impl Memory {
-    /// What other threads take is no fault of the call's.
+    fn read(thread: &Watched) -> Option<Memory> {
+        let least = all_page_faults()?.saturating_sub(thread.page_faults()?);
+        let (bytes, own_faults) = (anonymous_memory()?, thread.page_faults()?);
+        let most = all_page_faults()?.saturating_sub(own_faults);
+        Some(Memory { bytes, own_faults, other_faults: [least, most] })
+    }
+
+    /// The least that the watched thread has taken. A fault brings a small page or a huge one, so its
+    /// own count as small, and those of the others as huge.
     fn taken_since(self, before: Memory) -> u64 {
-        let at_most = self.page_faults.saturating_sub(before.page_faults) * HUGE_PAGE_BYTES;
-        self.bytes.saturating_sub(before.bytes).min(at_most)
+        let growth = self.bytes.saturating_sub(before.bytes);
+        let own = self.own_faults.saturating_sub(before.own_faults) * PAGE_BYTES;
+        let others = self.other_faults[1].saturating_sub(before.other_faults[0]) * HUGE_PAGE_BYTES;
+        own.min(growth).max(growth.saturating_sub(others))
     }
 }
 
@@ -195,8 +208,20 @@ mod tests {
     }
 
     #[test]
-    fn a_call_is_stuck_once_it_has_itself_taken_much_memory() {
-        let take = || std::hint::black_box(vec![1u8; 2 * MOST_BYTES as usize]);
+    fn a_call_answers_for_none_of_what_other_threads_may_have_taken() {
+        let taken_mib = |mib: u64, own_faults, others| {
+            let now = Memory { bytes: mib << 20, own_faults, other_faults: [others; 2] };
+            now.taken_since(Memory { bytes: 0, own_faults: 0, other_faults: [0; 2] }) >> 20
+        };
+        assert_eq!(taken_mib(256, 8_192, 7 * 8_192), 32, "eight tables in small pages");
+        assert_eq!(taken_mib(256, 8_192, 7 * 16), 32, "the other seven in huge pages");
+        assert_eq!(taken_mib(256, 128, 3), 250, "a hoard in huge pages");
+        assert_eq!(taken_mib(256, 65_536, 500), 256, "a hoard in small pages");
+    }
+
+    #[test]
+    fn a_call_is_stuck_once_it_has_taken_much_memory() {
+        let take = || std::hint::black_box(vec![1u8; 4 * MOST_BYTES as usize]);
         let ((introduce, introduced), (go, may_go)) = (channel(), channel());
         let hoarder = std::thread::spawn(move || {
             introduce.send(Watched::this_thread().unwrap()).unwrap();
@@ -213,8 +238,6 @@ mod tests {
                 _ => {}
             }
         };
-        assert_eq!(why_stuck(), None);
-        let _taken_by_another = take();
         assert_eq!(why_stuck(), None);
         go.send(()).unwrap();
         introduced.recv().unwrap();
