@@ -56,3 +56,8 @@ The reader read these answers to its verdicts too.
 
 After this reading, `a_login_at_a_full_relay_is_refused` was added, which has a real relay refuse a real client.
 [The log's priority](../decisions/log-priority.md) was then taken back, and with it the deadline of `--tight-links` and the wider searches of two expected failures. The expected failure of `slow-lossy-leader-stays` then needed heavier losses to show, and one of `all-links-cut` now passes. No second reader has seen those two.
+
+`upgrade-undoes-drain` has since got a test, `a_patch_drains_a_server_of_the_previous_release_again`.
+
+`no_pass_steps_more_than_the_inputs_of_one_outage_…` is brittle, and is unchanged. Its outage lasts for 37 ticks, but it allows a pass only 30 ticks of inputs, and nothing in the node bounds that.
+It passes because 81 of its 200 clients happen to reach the heir a pass before the rest, so that the passes step 2,916 and 4,484. Any change of the clients' probes can put them all into one.
