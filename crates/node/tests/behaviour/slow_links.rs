@@ -150,7 +150,7 @@ fn slow_and_lossy(seed: u64, delay: u32, percent: i64, seconds: u32) -> (u32, u1
 
 #[test]
 fn a_server_whose_link_is_just_too_quick_to_lag_and_is_lossy_pauses_nobody_for_long() {
-    for (seed, percent) in (0..24).flat_map(|seed| [(seed, 25), (seed, 35), (seed, 45)]) {
+    for (seed, percent) in (0..24).flat_map(|seed| [20, 25, 35, 45].map(|it| (seed, it))) {
         let (pause, shards) = slow_and_lossy(seed, 55, percent, 15);
         assert!(pause <= 2 * SECOND && shards == 0, "{seed}, {percent}%: {pause} passes");
     }
