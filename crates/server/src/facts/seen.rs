@@ -157,7 +157,9 @@ pub fn load(hub: &Hub, is_sealed: bool) {
     let noted = noted_in(&hub.config.data, hub.cluster.id)
         .inspect_err(|why| tracing::warn!("cannot read {}: {why}", file(hub).display()));
     let mark = mark_of_forgetting(hub);
-    let remembers = is_sealed && noted.is_ok() && !mark.exists();
+    // A newcomer was no witness, but it makes the quorum larger than an earlier change has needed.
+    let is_newcomer = hub.me.incarnation.0 == 1;
+    let remembers = is_sealed && !is_newcomer && noted.is_ok() && !mark.exists();
     // This process may seal the disk before it has been informed.
     if !remembers && let Err(why) = replace(&mark, b"") {
         tracing::warn!("cannot write {}: {why}", mark.display());

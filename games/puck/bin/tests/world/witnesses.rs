@@ -85,14 +85,50 @@ fn witnesses_that_have_lost_their_disks_do_not_vouch_for_an_old_store() {
         std::fs::remove_dir_all(studio.path(&format!("data-{id}"))).unwrap();
     }
     studio.start(server, 3);
+    assert_in_doubt(&studio, [0, 1, 2]);
+}
+
+#[test]
+fn a_new_server_does_not_vouch_for_an_old_store() {
+    let (mut studio, started) = (Studio::new(), std::cell::Cell::new(0));
+    // The store and three servers start, and the fourth does not yet.
+    studio.start(
+        || if started.replace(started.get() + 1) < 4 { server() } else { Command::new("true") },
+        4,
+    );
+    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
+    let [file, old] = ["store/players.redb", "old"].map(|it| studio.path(it));
+    wait_until("all use the store", || (0..3).all(|id| studio.client_of(id).facts().is_ok()));
+    studio.signal(0, "STOP");
+    studio.kill_store();
+    std::fs::copy(&file, &old).unwrap();
+    let is_down = |id| {
+        let status = studio.client_of(id).status();
+        status.is_ok_and(|it| format!("{:?}", it.servers[0].loads[0].condition) == "Down")
+    };
+    wait_until("the others miss it", || (1..3).all(is_down));
+    studio.start_store(server);
+    let shut = [door("door", OpenDoor::region(), WorldTime(2))];
+    wait_until("they confirm one", || studio.client_of(1).change_facts(shut.clone()).is_ok());
+    [1, 2].into_iter().for_each(|id| studio.restart(id, || Command::new("true")));
+    studio.kill_store();
+    std::fs::copy(&old, &file).unwrap();
+    std::fs::remove_dir_all(studio.path("data-1")).unwrap();
+    studio.signal(0, "CONT");
+    studio.start_store(server);
+    [1, 3].into_iter().for_each(|id| studio.restart(id, server));
+    assert_in_doubt(&studio, [0, 1, 3]);
+}
+
+fn assert_in_doubt(studio: &Studio, servers: [u8; 3]) {
     let is_in_doubt = |id| match studio.client_of(id).facts() {
         Ok(old) => panic!("server {id} gives {old:?}"),
         Err(why) => why.to_string().contains("may know of later facts"),
     };
-    wait_until("all have asked their peers", || (0..3).all(is_in_doubt));
+    wait_until("all have asked their peers", || servers.into_iter().all(is_in_doubt));
     // The last to start finds the others at once, and they ask again ten times a second.
     let until = Instant::now() + Duration::from_secs(2);
     while Instant::now() < until {
-        (0..3).for_each(|id| _ = is_in_doubt(id));
+        servers.into_iter().for_each(|id| _ = is_in_doubt(id));
     }
 }
