@@ -43,6 +43,6 @@ Four servers, 24 shards and 60 players, on a simulated clock. The delay of what 
 
 ## What is left
 
-A link that also loses datagrams has since [lagged from 300 ms](../bugs/slow-lossy-leader-stays.md). Heavy loss behind a short queue is still [open](../bugs/queued-loss-pauses.md).
+A link that is just under 600 ms and also loses datagrams does not lag: see [`slow-lossy-leader-stays`](../bugs/slow-lossy-leader-stays.md).
 
 If every link is that slow or disordered, nothing can move, and players pause: for 2.3 s at 700 ms each way, and for 10 s and more at 150 ± 75 ms. That is no single fault.

@@ -36,9 +36,6 @@ pub(super) struct FailureDetector {
     /// Since when every round trip has been too long to play by, and whether that has lasted.
     late_since: Option<Time>,
     pub lags: bool,
-    /// The same for two round trips, which is what a lost datagram costs.
-    slow_since: Option<Time>,
-    pub lags_if_lossy: bool,
     /// Whether its present silence has been reported.
     is_suspected: bool,
     /// Silence is counted from here: the arrival of the latest echo, or else the start of the watch.
@@ -161,13 +158,9 @@ impl FailureDetector {
         self.reached_at = Time(now.0.saturating_sub(held.as_nanos() as u64));
         let age = Duration::from_micros((now.micros() as u32).wrapping_sub(time).into());
         self.latest_round_trip = age.saturating_sub(held).min(OLDEST_ECHO);
-        let has_lasted = |since: &mut Option<Time>, is_late: bool| {
-            *since = is_late.then(|| since.unwrap_or(now));
-            since.is_some_and(|since| now - since > LAG_SHOWS_WITHIN)
-        };
-        let round_trip = self.latest_round_trip;
-        self.lags = has_lasted(&mut self.late_since, round_trip > LAGGING_ROUND_TRIP);
-        self.lags_if_lossy = has_lasted(&mut self.slow_since, round_trip > LAGGING_ROUND_TRIP / 2);
+        let is_late = self.latest_round_trip > LAGGING_ROUND_TRIP;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        self.lags = self.late_since.is_some_and(|since| now - since > LAG_SHOWS_WITHIN);
         Some(self.rtt.measure(now, self.latest_round_trip))
     }
 }

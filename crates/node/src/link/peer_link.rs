@@ -100,9 +100,7 @@ impl PeerLink {
     pub fn lags(&self) -> bool {
         let is_scrambled = self.order.loss.is_scrambled || self.says(IS_SCRAMBLED);
         // What overtakes within a moment may be spread over several paths, as on every other link.
-        (is_scrambled && self.detector.rtt().smoothed() > TARGET_DELAY)
-            || self.detector.lags
-            || (self.detector.lags_if_lossy && self.loses_any())
+        self.detector.lags || (is_scrambled && self.detector.rtt().smoothed() > TARGET_DELAY)
     }
 
     /// Whether it shows that another link's lag is not everybody's. One that carries little is seldom
