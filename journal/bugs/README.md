@@ -387,6 +387,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`mark-loop-ends-server`](mark-loop-ends-server.md) | Mended |
 | [`one-mark-ends-all-trials`](one-mark-ends-all-trials.md) | Mended |
 | [`neighbours-memory-ends-server`](neighbours-memory-ends-server.md) | Mended |
+| [`new-servers-vouch-for-old-store`](new-servers-vouch-for-old-store.md) | Mended |
 
 ## Found before `9f52cbd2`
 
