@@ -26,7 +26,7 @@ The level falls to 0 within 1.4 s of an empty queue, so all of this happened aga
 
 ## Fix
 
-The leader asks before it notes the packet. And a client whose inputs have over 32 bytes repeats them only as a slowed one does, while its least round trip is under 100 ms and its last was 30 ms above that. A link that is known to lose bursts keeps its copies.
+The leader asks before it notes the packet. And a client whose inputs have over 32 bytes repeats them only as a slowed one does, while its least round trip is under 100 ms and its last was 30 ms above that. That has since been [narrowed](swelling-queue-drops-inputs.md). A link that is known to lose bursts keeps its copies.
 
 | Variant, three runs each | Longest pauses, in s |
 | --- | --- |
@@ -40,7 +40,7 @@ Those builds also had [acks that list their gaps](../decisions/log-priority.md).
 ## On noisy cores
 
 With a quarter of the CPU stolen, runs still failed. A trace showed that leaders had skipped followers before the shortage, since a few stalls raise both the level and the smoothed round trip. The trial then took the smaller traffic for the need, and three quarters of that cannot carry the inputs.
-So a follower is skipped only if eight samples in a row, over 100 ms, have each been held up for 30 ms. The one with the far longer queue is skipped, and a client stays frugal for 5 s after it was slowed.
+So a follower is skipped only if eight samples in a row, over 100 ms, have each been held up for 30 ms. The one with the far longer queue is skipped, and a client stays frugal for a while after it was slowed.
 The node's `no_follower_is_skipped_for_a_shortage_of_cpu` and `the_first_follower_is_skipped_if_its_queue_is_far_longer`, and the client's `a_client_that_was_slowed_lately_sends_large_inputs_once_on_a_short_path`, show those. [The log's priority](../decisions/log-priority.md#the-second-try) has the figures.
 
 ## Elsewhere
@@ -50,7 +50,7 @@ On a path of over 40 ms, every input already goes four times, so a queue adds no
 
 ## Tests
 
-The node's `a_new_leader_does_not_take_what_went_to_the_old_one_for_a_burst` and the client's `a_queue_that_builds_up_does_not_multiply_the_copies_of_large_inputs` fail without their mends.
+The node's `a_new_leader_does_not_take_what_went_to_the_old_one_for_a_burst` and the client's `a_short_queue_does_not_multiply_the_copies_of_large_inputs` fail without their mends.
 `large_inputs_are_all_applied_on_a_lossy_link_whose_delay_swings` guards the cost.
 
 ## Cost
