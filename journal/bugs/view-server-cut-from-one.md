@@ -14,7 +14,7 @@ A view server asked each server only directly. One that it could not reach also 
 
 ## Fix
 
-After a request for a frame goes unanswered, the view server sends the next by way of a server that has just answered, with the header `surefoot-forward-to`. It keeps to that way while it works, and tries the direct one every 2 s beside it.
+After a request for a frame goes unanswered, the view server sends the next by way of a server that has lately answered, [the first of several](view-detour-stays-in-zone.md), with the header `surefoot-forward-to`. It keeps to that way while it works, and tries the direct one every 2 s beside it.
 A server passes such a request on only to a member of its cluster, only once, and with the caller's own secret. The server that is asked counts the view server as alive, so the division is the same everywhere.
 
 The other cure would be for the view server to give up its tiles. That helps nobody if it is the only one, or if each lacks a different server.
@@ -30,4 +30,4 @@ In `testing/end-to-end/server/views.rs`, `a_view_server_that_cannot_reach_a_serv
 
 ## Cost
 
-A silent cut takes a second to notice, in which those players stand still. The frames then pass through a second server's HTTP threads. While a server is dead, every other request for its frames goes to a live one, which is at most five a second from each view server.
+A silent cut takes a second to notice, in which those players stand still. The frames then pass through a second server's HTTP threads. While a server is dead, live ones are asked for a way to it, which is at most eight requests a second from each view server.

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::body::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use surefoot_game::Time;
@@ -24,6 +26,7 @@ use tokio::time::{Instant, sleep};
 use super::bearings::Bearings;
 use super::board::Board;
 use super::figures::{Indexer, start_indexer};
+use super::reach::Reach;
 use super::rewind::Rewinder;
 use crate::http::view_feed::{
     Asker, Builds, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, PATIENCE, ServedGame,
@@ -33,6 +36,8 @@ use crate::origin::Origin;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// While a server is asked by way of another, the direct way is tried this often.
 const TRY_DIRECT_EVERY: Duration = Duration::from_secs(2);
+/// A dead server looks the same, so the others are asked for a way to it only this often.
+const SEARCH_EVERY: Duration = Duration::from_secs(1);
 /// The servers' frames of one round come within about this of each other.
 pub const GATHER: Duration = Duration::from_millis(5);
 /// A server that frames leave out, and that none has named for this long, has left the cluster.
@@ -46,8 +51,7 @@ pub struct Feed {
     builds: Builds,
     http: Client,
     scheme: &'static str,
-    /// The last server that has given a frame directly.
-    within_reach: Arc<Mutex<Option<SocketAddr>>>,
+    reach: Arc<Mutex<Reach>>,
 }
 
 /// How one server is asked.
@@ -74,14 +78,7 @@ impl Feed {
     ) -> Result<Feed> {
         let builder = crate::http::client(ca).context("bad --ca")?.timeout(PATIENCE);
         let scheme = if ca.is_some() { "https" } else { "http" };
-        Ok(Feed {
-            board,
-            seeds,
-            builds,
-            http: builder.build()?,
-            scheme,
-            within_reach: Arc::default(),
-        })
+        Ok(Feed { board, seeds, builds, http: builder.build()?, scheme, reach: Arc::default() })
     }
 
     /// Waits for any server to answer, and keeps to its origin. Fails if a seed refuses the secret.
@@ -242,7 +239,7 @@ impl Feed {
         frames: Sender<Heard>,
         announce: watch::Sender<Revision>,
     ) {
-        let mut failures = Failures::default();
+        let (mut failures, mut search_at) = (Failures::default(), Instant::now());
         while !frames.is_closed() {
             let (server, via) = (way.server, *way.via.lock());
             let heard = match via {
@@ -255,7 +252,7 @@ impl Feed {
                     if let Heard::Frame(_, frame) = &heard {
                         announce.send_replace(frame.figures);
                         if via.is_none() {
-                            *self.within_reach.lock() = Some(server);
+                            self.reach.lock().note_frame(Instant::now().into(), server);
                         }
                     }
                     frames.send(heard).await.ok();
@@ -265,10 +262,31 @@ impl Feed {
                         tracing::warn!(%server, "no frames: {error:#}");
                     }
                     // A server that refuses is within reach, and would refuse by any way.
-                    let other = self.within_reach.lock().filter(|it| *it != server);
-                    *way.via.lock() = other.filter(|_| via.is_none() && is_unanswered(&error));
+                    let is_lost = via.is_some() || is_unanswered(&error);
+                    let mut detour = None;
+                    if is_lost && Instant::now() >= search_at {
+                        search_at = Instant::now() + SEARCH_EVERY;
+                        detour = self.find_detour(server).await;
+                    }
+                    *way.via.lock() = detour;
                     sleep(RETRY_AFTER).await;
                 }
+            }
+        }
+    }
+
+    /// The first of several servers that gets an answer from `server`. One by one, each that is behind the
+    /// same cut would take a second.
+    async fn find_detour(&self, server: SocketAddr) -> Option<SocketAddr> {
+        let random = usize::from_le_bytes(crate::random());
+        let others = self.reach.lock().pick(Instant::now().into(), server, random);
+        let mut tries = FuturesUnordered::from_iter(others.into_iter().map(|via| {
+            let answer = self.get_by_way_of(Some(via), server, GAME_PATH).send();
+            async move { answer.await.and_then(Response::error_for_status).map(|_| via) }
+        }));
+        loop {
+            if let Ok(via) = tries.next().await? {
+                return Some(via);
             }
         }
     }
