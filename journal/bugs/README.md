@@ -389,6 +389,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`neighbours-memory-ends-server`](neighbours-memory-ends-server.md) | Mended |
 | [`new-servers-vouch-for-old-store`](new-servers-vouch-for-old-store.md) | Mended |
 | [`swelling-queue-drops-inputs`](swelling-queue-drops-inputs.md) | Mended |
+| [`view-detour-stays-in-zone`](view-detour-stays-in-zone.md) | Mended |
 
 ## Found before `9f52cbd2`
 
