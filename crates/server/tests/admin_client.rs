@@ -63,6 +63,10 @@ fn a_batch_with_a_503_is_followed_by_one_to_another_server() {
     let servers = [503, 200].map(|status| always(json!([{ "status": status }])));
     let admin = AdminClient::new(&servers, &SECRET).unwrap();
     assert_eq!([(); 3].map(|()| admin.commands(&[]).unwrap()[0].status), [503, 200, 200]);
+    let views = ViewClient::connect(servers.map(|it| it.to_string()), &SECRET).unwrap();
+    assert_eq!(views.rewind(&[]).unwrap()[0].status, 503);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!([(); 2].map(|()| views.rewind(&[]).unwrap()[0].status), [200, 200]);
 }
 
 #[test]

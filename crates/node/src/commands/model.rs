@@ -40,6 +40,9 @@ struct World {
     /// The backend follows the older guide.
     keeps_only_latest: bool,
     restarts_often: bool,
+    /// The previous release did not note that a restart had lost nothing.
+    restarts_as_before: bool,
+    last_deletion: u128,
 }
 
 impl World {
@@ -94,10 +97,8 @@ impl World {
             log.push(key, [0; _], tick.era());
         }
         let receipts = self.receipts.entry(key).or_default();
+        receipts.retain(|_| !self.keeps_only_latest);
         receipts.extend(log.receipt(key, *tick));
-        if self.keeps_only_latest {
-            *receipts = Vec::from_iter(receipts.iter().copied().max_by_key(|(it, _)| it.tick));
-        }
     }
 
     /// It also repeats some that are pending, as after a timeout.
@@ -126,6 +127,7 @@ impl World {
             log.lineage = Lineage::of(self.cluster_id);
         }
         self.next_key += 1;
+        self.last_deletion = self.next_key;
         erased.extend(log.pending.iter().map(|(key, _)| key));
         log.note_deletion(self.next_key, *tick);
         *tick = *tick + 1;
@@ -133,7 +135,10 @@ impl World {
     }
 
     fn restart(&mut self) {
-        self.player.log.leave_whole_era(self.player.tick);
+        match self.restarts_as_before {
+            true => self.player.log.leave_era(self.player.tick),
+            false => self.player.log.leave_whole_era(self.player.tick),
+        }
         self.enter_next_era();
     }
 
@@ -207,17 +212,22 @@ impl World {
 
     /// Returns how many answers are unknown.
     fn check(&self) -> Result<usize, String> {
-        let Player { log, state, .. } = &self.player;
+        let Player { log, state, erased, .. } = &self.player;
         let mut times = BTreeMap::<u128, (u32, u32)>::new();
         state.iter().for_each(|key| times.entry(*key).or_default().0 += 1);
         log.pending.iter().for_each(|(key, _)| times.entry(*key).or_default().1 += 1);
+        let repeated = erased.iter().find(|it| times.contains_key(it));
+        if let Some(key) = repeated.filter(|_| log.last_unlisted_erased == 0) {
+            return Err(format!("{key} was erased, and has been taken again"));
+        }
+        let may_be_erased = |key| log.last_unlisted_erased > 0 && key < self.last_deletion;
         let mut unknown = 0;
         for (key, outcome) in self.outcomes() {
             match (outcome, times.get(&key).copied().unwrap_or_default()) {
                 (Outcome::Applied, (1, 0))
                 | (Outcome::Pending, (0, 1))
                 | (Outcome::Lost, (0, 0)) => {}
-                (Outcome::Unknown, (0 | 1, 0)) if log.nameless() + log.last_unlisted_erased > 0 => {
+                (Outcome::Unknown, (0 | 1, 0)) if log.nameless() > 0 || may_be_erased(key) => {
                     unknown += 1
                 }
                 (_, times) => {
@@ -306,9 +316,9 @@ fn no_answer_is_false_once_the_lists_of_keys_are_full() {
 
 #[test]
 fn no_answer_is_false_once_restarts_have_filled_the_list_of_carried_keys() {
-    for seed in 0..6 {
+    for (seed, restarts_as_before) in (0..6).flat_map(|it| [(it, false), (it, true)]) {
         let world = World::new(seed, MAX_KEPT_KEYS * 2 / 3, seed % 2 == 0);
-        World { restarts_often: true, ..world }.run(60);
+        World { restarts_often: true, restarts_as_before, ..world }.run(60);
     }
 }
 

@@ -41,7 +41,12 @@ impl Quorum {
         witnesses.len() >= self.fewest() && (are_spread || self.is_half(witnesses.len()))
     }
 
-    pub fn is_half(&self, servers: usize) -> bool {
+    /// Whether a change with these witnesses may be confirmed, while so many servers are `up`.
+    pub fn confirms(&self, witnesses: &BTreeSet<ServerId>, up: usize) -> bool {
+        self.is_half(up) && self.is_met_by(witnesses)
+    }
+
+    fn is_half(&self, servers: usize) -> bool {
         2 * servers >= self.0.len()
     }
 }
@@ -62,6 +67,15 @@ mod tests {
     fn a_change_needs_three_servers_but_rides_out_a_crash() {
         assert!(["A", "AA", "AAa", "ABc", "AAAa", "AAAaaaaaa"].into_iter().all(is_met));
         assert!(!["Aa", "Aaa", "AAaa", "AAaaa", "ABcabc"].into_iter().any(is_met));
+    }
+
+    #[test]
+    fn no_change_is_confirmed_while_over_half_of_the_servers_are_down() {
+        for (members, least_up) in [(8, 4), (9, 5)] {
+            let quorum = Quorum((0..members).map(|it| (ServerId(it), String::new())).collect());
+            let confirms = |up| quorum.confirms(&(0..3).map(ServerId).collect(), up);
+            assert!(confirms(least_up) && !confirms(least_up - 1), "{members}");
+        }
     }
 
     #[test]

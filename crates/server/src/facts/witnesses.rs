@@ -74,7 +74,7 @@ async fn ask_around(hub: &Hub, position: u64, found: &mut BTreeSet<ServerId>) ->
         found
             .extend(join_all(next.iter().map(|it| ask(hub, *it, position))).await.iter().flatten());
     }
-    quorum.is_half(up.len()) && quorum.is_met_by(found)
+    quorum.confirms(found, up.len())
 }
 
 async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {
