@@ -56,6 +56,9 @@ Three more flags in each datagram between servers, which often take one more byt
 
 ## What is left
 
+Small inputs are not safe either. `cargo xtask promises --schedule policer --seed 14007` limits what each server receives to 75%. On cores that were nearly free, it broke T6 in 3 runs of 5 at `68b98546`, and in 2 of 5 at `f9632a29`.
+The longest pauses were 4.5 and 9.5 s. On crowded cores nearly every run of either build failed, with pauses of up to 16 s. That is not traced.
+
 With the game `heavy`, whose inputs take most of the bytes, one of the simulator's first 200 seeds still drops inputs, none pauses for over 2 s, and 4 move a shard.
 Before [the log had priority](../decisions/log-priority.md), 7 of 400 dropped inputs, one paused for 2.6 s, and 8 moved a shard. Before the mend for [a limit that drops by chance](#a-limit-that-drops-by-chance), 17 dropped inputs and 4 moved one. Those that were traced have the policer on what servers receive.
 Before followers were skipped behind a policer, 16 of 120 dropped inputs. The level falls to 0 whenever the loss stops, and skipped followers come back, so the limit is overrun again and again. Three further changes were built and undone.
