@@ -181,6 +181,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 | [`altered-event-overruns-table`](altered-event-overruns-table.md) | Mended |
 | [`spare-slot-ends-server`](spare-slot-ends-server.md) | Mended |
+| [`restore-ends-second-server`](restore-ends-second-server.md) | Open |
 
 ### Hangs
 
@@ -253,6 +254,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`longer-path-drops-inputs`](longer-path-drops-inputs.md) | Mended |
 | [`slow-lossy-leader-stays`](slow-lossy-leader-stays.md) | Open |
 | [`queue-delays-carrier`](queue-delays-carrier.md) | Mended |
+| [`balance-moves-in-shortage`](balance-moves-in-shortage.md) | Open |
 
 ### The demo and the tutorial
 
