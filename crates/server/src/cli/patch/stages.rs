@@ -169,11 +169,20 @@ impl Run<'_> {
         if is_open && !answers.values().all(|it| it.staged.iter().any(is_old)) {
             say("The old build is not staged on every server. To go back, run its `stage` first.")?;
         }
-        // A server without the coordinator takes no part in the switch, like one that is down.
-        let staged = self.fleet.members_in(&round, |it| {
-            it.staged.contains(&name) && (it.vouched_record.is_some() || round.leads(it.server))
-        });
-        self.fleet.rehearse(&name, &staged)
+        let staged = self.taking_part(&round, &name);
+        self.fleet.rehearse(&name, &staged).or_else(|failure| {
+            // A server that had only just been cut off knows that by now.
+            let still = self.taking_part(&self.fleet.ask_all(), &name);
+            let has_lost_some = !still.is_empty() && still.len() < staged.len();
+            if has_lost_some { self.fleet.rehearse(&name, &still) } else { Err(failure) }
+        })
+    }
+
+    /// A server without the coordinator takes no part in the switch, like one that is down.
+    fn taking_part(&self, round: &Round, release: &String) -> Vec<Member> {
+        self.fleet.members_in(round, |it| {
+            it.staged.contains(release) && (it.vouched_record.is_some() || round.leads(it.server))
+        })
     }
 
     fn await_coordinator(&self) -> Result<()> {
