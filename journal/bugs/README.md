@@ -392,6 +392,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`new-servers-vouch-for-old-store`](new-servers-vouch-for-old-store.md) | Mended |
 | [`swelling-queue-drops-inputs`](swelling-queue-drops-inputs.md) | Mended |
 | [`view-detour-stays-in-zone`](view-detour-stays-in-zone.md) | Mended |
+| [`fresh-cut-bars-patch`](fresh-cut-bars-patch.md) | Mended |
 
 ## Found before `9f52cbd2`
 
