@@ -10,7 +10,8 @@ That server did not yet know that it lacked the coordinator. So it was asked to 
 
 ## Fix
 
-After a failed rehearsal, `patch` asks again who takes part. If some no longer do, it goes by the others' rehearsals.
+After a rehearsal that could not read the coordinator, `patch` asks again who takes part. If some no longer do, it goes by the others' rehearsals.
+At first any failure was excused so, which a reader, a model, found too wide. A server that returns during the dry run still joins the switch unrehearsed.
 
 ## Test
 

@@ -72,3 +72,5 @@ These were changed as the reader proposed.
 - The slowed client's test waits 900 ms. It and the short queue's fail without the fix, the second with 3.1 times the bytes against a bound of 2.
 
 Nothing guards the seeds that the three wider searches now pass, or the runs of `slow-lossy-leader-stays` at 25%.
+
+Another reader read these answers. It found that script laxer in one way: it passes without the second change, if the servers refuse that. The slowed client's test now begins later, and so demands a longer effect.

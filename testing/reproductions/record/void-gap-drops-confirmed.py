@@ -29,7 +29,7 @@ def check(c: Cluster, is_control: bool) -> tuple[bool, str]:
     restore()
     start_second()
     # They may refuse, since the frozen server and the empty disk could have confirmed a change.
-    do_serve = within(10, lambda: c.has_facts(2) and c.has_facts(3))
+    do_serve = within(20, lambda: c.has_facts(2) and c.has_facts(3))
     if not is_control:
         c.kill(STORE)()
         time.sleep(1)

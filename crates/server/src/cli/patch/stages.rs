@@ -173,8 +173,9 @@ impl Run<'_> {
         self.fleet.rehearse(&name, &staged).or_else(|failure| {
             // A server that had only just been cut off knows that by now.
             let still = self.taking_part(&self.fleet.ask_all(), &name);
-            let has_lost_some = !still.is_empty() && still.len() < staged.len();
-            if has_lost_some { self.fleet.rehearse(&name, &still) } else { Err(failure) }
+            let is_cut_off = format!("{failure:#}").contains("cannot read the coordinator")
+                && (1..staged.len()).contains(&still.len());
+            if is_cut_off { self.fleet.rehearse(&name, &still) } else { Err(failure) }
         })
     }
 
