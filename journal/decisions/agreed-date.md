@@ -13,7 +13,7 @@ None could say "unknown", and the dates that gossip carried had no known age. Te
 | --- | --- | --- |
 | How does a clock reach a peer? | In the answer that renews a lease, which echoes the question's time. Every worker asks about twice a second | Gossip, which third parties pass on at any later time |
 | What does a delay do? | Nothing. An answer bounds a clock between two moments, and a clock that may equal the date counts as equal. A first date needs answers within 500 ms. After 1.5 s, slower ones will do if they bear the machine's own clock out | Half the round trip, by which the date would waver |
-| What moves the date? | The median, if a lease's quorum and most of the voters are within a second of it. A fall of under a second is slewed | Two rules for ties, one to the later date and one to the earlier |
+| What moves the date? | The median, if a lease's quorum and most of the voters are within a second of it. A fall of under a second is slewed, and a move of over a second [takes most members](../bugs/starter-breaks-a-tie.md) | Two rules for ties, one to the later date and one to the earlier |
 | What does a tie do? | The date that most members last agreed on stands. A worker that has none takes a peer's | No date, which would stop logins for one wrong clock and one restart |
 | Who may begin? | Most members. After 500 ms, most of those that are up, and at least two. A tie ends such a provisional date, and so does any server's start | Most members only, which would bar an operator's recovery with most servers gone |
 | What if the machine's clock jumps forward? | The date is unknown until the next answers, since a hypervisor may have paused the machine | Going on, and admitting expired tokens after a pause |

@@ -166,11 +166,16 @@ impl WallClock {
         let median = known.map_or(earlier, |it| it.clamp(earlier, later));
         let ayes = votes.iter().filter(|it| it.abs_diff(median) <= SKEW_MS).count();
         let Electorate { members, up, quorum } = electorate;
-        let needed = match self.is_firm {
-            true => quorum,
-            false if now - self.began_at <= QUICK_ROUND_TRIP => members / 2 + 1,
+        let is_new = now - self.began_at <= QUICK_ROUND_TRIP;
+        let needed = match self.agreed.filter(|_| self.is_firm) {
+            Some(date) if date.abs_diff(median) <= SKEW_MS => quorum,
+            // The quorum is too small while a process has yet to hear who is in service.
+            Some(_) => members / 2 + 1,
+            // If the middle votes differ, the rest may be about to say which is right.
+            None if is_new && known.is_none() && later - earlier > MOST_WANDER_MS => members,
+            None if is_new => members / 2 + 1,
             // Two must be able to begin, or no operator could recover from the loss of the rest.
-            false => (up / 2 + 1).max(members.min(2)),
+            None => (up / 2 + 1).max(members.min(2)),
         };
         let is_carried =
             is_in_calendar(now, median) && members > 0 && ayes >= needed && 2 * ayes > votes.len();

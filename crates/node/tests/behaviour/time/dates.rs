@@ -8,7 +8,7 @@ use surefoot_game::{Era, SessionId};
 use surefoot_node::admin::{Request, Response};
 
 use super::{alone, log_in_dated, set_wall_clocks};
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, SERVERS, ports};
 use crate::damage::answer;
 
 const MINUTE_MS: u64 = 60_000;
@@ -203,17 +203,26 @@ fn two_servers_that_start_alone_and_disagree_begin_no_era_until_a_third_decides(
     assert!(cluster.placement.1.era.began_before(cluster.unix_ms() + MINUTE_MS));
 }
 
-/// Stops four servers, two of whose clocks are a day ahead, and starts them with these `errors`.
-fn restart_at_a_tie(errors: [u64; 4]) -> Cluster<4> {
+const TIE: [u64; 4] = [DAY_MS, 0, DAY_MS, 0];
+
+fn set_clocks(cluster: &mut Cluster<4>, errors: [u64; 4]) {
+    let (now, date) = (cluster.now, cluster.unix_ms());
+    let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+    workers.zip(errors).for_each(|(it, error)| it.set_wall_clock(now, date + error));
+}
+
+/// Four servers, two of whose clocks have gone a day ahead.
+fn at_a_tie() -> Cluster<4> {
     let mut cluster = Cluster::<4>::new(Default::default());
     cluster.players.clear();
-    let set_clocks = |cluster: &mut Cluster<4>, errors: [u64; 4]| {
-        let (now, date) = (cluster.now, cluster.unix_ms());
-        let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
-        workers.zip(errors).for_each(|(it, error)| it.set_wall_clock(now, date + error));
-    };
-    set_clocks(&mut cluster, [DAY_MS, 0, DAY_MS, 0]);
+    set_clocks(&mut cluster, TIE);
     cluster.run(200);
+    cluster
+}
+
+/// Stops all of those, and starts them with these `errors`.
+fn start_at_a_tie(errors: [u64; 4]) -> Cluster<4> {
+    let mut cluster = at_a_tie();
     let workers = cluster.servers.iter().flat_map(|it| &it.worker);
     let saved = Vec::from_iter(workers.map(|it| it.clock_error_ms().unwrap()));
     (0..4).for_each(|server| cluster.stop(server));
@@ -221,13 +230,77 @@ fn restart_at_a_tie(errors: [u64; 4]) -> Cluster<4> {
     set_clocks(&mut cluster, errors);
     let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
     workers.zip(saved).for_each(|(it, error_ms)| it.recall_clock_error(error_ms));
+    cluster
+}
+
+fn restart_at_a_tie(errors: [u64; 4]) -> Cluster<4> {
+    let mut cluster = start_at_a_tie(errors);
     (0..3).for_each(|_| cluster.run(200));
     cluster
 }
 
+fn assert_no_date_is_wrong<const N: usize>(cluster: &Cluster<N>) {
+    let workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    for date in workers.filter_map(|it| it.unix_ms(cluster.now)) {
+        assert!(date.abs_diff(cluster.unix_ms()) < 100, "{date} at {}", cluster.unix_ms());
+    }
+}
+
+/// Runs for 4 s, in the first `late_ms` of which server 0 hears nothing from the `unheard`.
+fn hear_late(cluster: &mut Cluster<4>, unheard: &[usize], late_ms: u32) {
+    let links = Vec::from_iter(unheard.iter().map(|it| (ports(*it).players, ports(0).peers)));
+    for ms in 0..4_000 {
+        cluster.to_peers.retain(|it| ms >= late_ms || !links.contains(&(it.from, it.to)));
+        cluster.run_spaced(1, Duration::from_millis(1));
+        assert_no_date_is_wrong(cluster);
+    }
+    let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    assert!(workers.all(|it| it.unix_ms(cluster.now).is_some()));
+}
+
+const LATE_MS: [u32; 6] = [5, 20, 90, 150, 400, 2_000];
+
+#[test]
+fn a_server_that_starts_in_a_tie_keeps_the_date_though_it_hears_the_right_clocks_late() {
+    for (late_ms, phase) in LATE_MS.into_iter().flat_map(|it| (0..10).map(move |nth| (it, nth))) {
+        let mut cluster = at_a_tie();
+        cluster.stop(0);
+        cluster.run(phase);
+        cluster.start(0);
+        set_clocks(&mut cluster, TIE);
+        hear_late(&mut cluster, &[1, 3], late_ms);
+    }
+}
+
+#[test]
+fn a_restart_of_all_in_a_tie_keeps_the_date_though_a_server_hears_the_right_clocks_late() {
+    for late_ms in LATE_MS {
+        let mut cluster = start_at_a_tie(TIE);
+        hear_late(&mut cluster, &[1, 3], late_ms);
+        assert!(cluster.placement.1.era > Era(0));
+    }
+}
+
+#[test]
+fn a_start_of_all_gives_no_date_by_a_slow_clock_while_the_last_answer_is_on_its_way() {
+    let mut cluster = alone();
+    cluster.players.clear();
+    (0..SERVERS).for_each(|server| cluster.stop(server));
+    (0..2).for_each(|server| cluster.start(server));
+    step_clock(&mut cluster, 1, -900);
+    for pass in 0..200 {
+        if pass == 30 {
+            cluster.start(2);
+        }
+        cluster.run(1);
+        assert_no_date_is_wrong(&cluster);
+    }
+    assert!(cluster.placement.1.era > Era(0));
+}
+
 #[test]
 fn a_restart_of_all_goes_on_at_the_right_date_if_a_tie_is_as_it_was_or_has_been_mended() {
-    for errors in [[DAY_MS, 0, DAY_MS, 0], [0, 0, DAY_MS, 0], [0; 4]] {
+    for errors in [TIE, [0, 0, DAY_MS, 0], [0; 4]] {
         let cluster = restart_at_a_tie(errors);
         assert!(cluster.placement.1.era > Era(0), "{errors:?}");
         for worker in cluster.servers.iter().flat_map(|it| &it.worker) {
