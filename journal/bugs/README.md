@@ -393,6 +393,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`swelling-queue-drops-inputs`](swelling-queue-drops-inputs.md) | Mended |
 | [`view-detour-stays-in-zone`](view-detour-stays-in-zone.md) | Mended |
 | [`fresh-cut-bars-patch`](fresh-cut-bars-patch.md) | Mended |
+| [`first-date-by-a-slow-clock`](first-date-by-a-slow-clock.md) | Mended |
+| [`starter-breaks-a-tie`](starter-breaks-a-tie.md) | Mended |
 
 ## Found before `9f52cbd2`
 
