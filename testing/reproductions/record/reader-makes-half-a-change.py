@@ -1,0 +1,44 @@
+"""reader-makes-half-a-change.py BIN_DIR [--control]
+
+Two servers of five are cut off with the store. A guarded change of two facts reaches the store through one of them, and gets 503.
+The store comes back from a copy without it, and a rival change of one fact by the same `if_revision` is confirmed. When the cut ends,
+the other cut-off server, which has only read the refused change, puts half of it back. No later copy of the store is used.
+With --control that server is cut off from the store too. It needs testing/reproductions/record/kit.py, unchanged.
+"""
+
+import time
+
+from kit import STORE, Cluster, main, need, within
+
+
+def value(byte: str, revision: object) -> dict[str, object]:
+    return {"min_mm": [0, 0, 0], "max_mm": [1000, 1000, 1000], "hex": byte * 24, "if_revision": revision}
+
+
+def read(c: Cluster) -> dict[str, str]:
+    return {it["name"]: it["hex"][:2] for it in c.call(3, "GET", "/v1/facts")[1]}
+
+
+def check(c: Cluster, is_control: bool) -> tuple[bool, str]:
+    need("facts are served", within(10, lambda: all(map(c.has_facts, c.ids))))
+    first = c.call(1, "POST", "/v1/facts", {"put": {"x": value("01", 0), "y": value("01", 0)}})[1]
+    revisions = {it["name"]: it["revision"] for it in first}
+    c.copy_disk(STORE)
+    mend_zone = c.cut([1, STORE], [2, 3, 4, 5]) if is_control else c.cut([1, 2, STORE], [3, 4, 5])
+    status = c.call(1, "POST", "/v1/facts", {"put": {name: value("02", it) for name, it in revisions.items()}})[0]
+    need("the change is not confirmed", status == 503)
+    restore = c.kill(STORE, disk="old")
+    mend_servers = c.cut([1] if is_control else [1, 2], [STORE, 3, 4, 5] + [2] * is_control)
+    mend_zone()
+    restore()
+    need("the others serve facts", within(20, lambda: all(map(c.has_facts, [3, 4, 5]))))
+    need("the change is gone", read(c) == {"x": "01", "y": "01"})
+    need("a rival change is confirmed", within(10, lambda: c.call(3, "PUT", "/v1/facts/x", value("03", revisions["x"]))[0] == 200))
+    mend_servers()
+    need("all serve facts", within(30, lambda: all(map(c.has_facts, c.ids))))
+    time.sleep(2)
+    facts = read(c)
+    return facts == {"x": "03", "y": "01"}, f"the facts are {facts}; 02 was to go to both or neither"
+
+
+main(check, servers=5, living=True)
