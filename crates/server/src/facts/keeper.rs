@@ -122,7 +122,9 @@ impl Keeper {
                 for refused in changes.extract_if(.., |it| !it.accepts_loss) {
                     refused.reply.send(Err(Refusal::unavailable(doubt))).ok();
                 }
-                ensure!(!changes.is_empty(), doubt);
+                // An accepted loss gives up all that the store lacks, so what is held here goes back first.
+                let repairs = self.hub.facts.holding().mirror().repairs_in_doubt();
+                ensure!(repairs || !changes.is_empty(), doubt);
             }
             let lost = self.hub.facts.holding().mirror().lost();
             if lost > 0 {
@@ -171,7 +173,7 @@ impl Keeper {
         Ok(())
     }
 
-    /// A server mends an old store if it holds every change that it knows of. Otherwise it can only refuse to believe one.
+    /// A server believes an old store, once mended, only if it holds every change that it knows of.
     ///
     /// Returns why it does not believe this one, if so.
     fn catch_up(&mut self) -> Result<Option<&'static str>> {

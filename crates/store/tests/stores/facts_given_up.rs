@@ -189,3 +189,16 @@ fn any_server_finishes_a_renewal_that_was_cut_short() {
     let renewed = mirror.after("").filter(|it| it.revision > HOUR_US).count();
     assert_eq!((renewed, mirror.head().purged), (count, HOUR_US));
 }
+
+#[test]
+fn a_repair_in_doubt_goes_no_further_than_the_mirror_and_leaves_unwitnessed_changes_out() {
+    let repairs = |mut mirror: Mirror, mut store: Copy| {
+        catch_up(&mut mirror, &mut store.port);
+        assert!(mirror.lost() > 0);
+        mirror.repairs_in_doubt()
+    };
+    let reader = || fresh_mirror(&mut Copy::lost().port);
+    assert!(repairs(reader(), Copy::old()));
+    assert!(!repairs(reader(), Copy::old().with(6, &[("ice", Some(3))])));
+    assert!(!repairs(Copy::lost().mirror, Copy::old()));
+}

@@ -25,3 +25,35 @@ fn a_merge_into_the_lost_copy_leaves_the_facts_as_they_were_accepted() {
         assert_eq!(client.facts().unwrap(), accepted);
     }
 }
+
+#[test]
+fn servers_in_doubt_put_back_what_they_hold_so_that_an_accepted_loss_spares_it() {
+    let (mut studio, at) = (Studio::new(), |name| [door(name, OpenDoor::region(), WorldTime(1))]);
+    let (admin, [file, old]) =
+        (studio.serve(server), ["store/players.redb", "old"].map(|it| studio.path(it)));
+    wait_until("a change is confirmed", || admin.change_facts(at("first")).is_ok());
+    studio.kill_store();
+    std::fs::copy(&file, &old).unwrap();
+    studio.start_store(server);
+    wait_until("another is confirmed", || admin.change_facts(at("second")).is_ok());
+    wait_until("all have read it", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
+    wait_until("it is noted", || note_of(&studio, 0).is_some());
+
+    // Server 0 dies with the store, and its disk alone knows of one more change.
+    let unconfirmed = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() + 1_000_000;
+    studio.kill_store();
+    studio.restart(0, || Command::new("true"));
+    std::fs::write(note_of(&studio, 0).unwrap(), format!("{unconfirmed:20}\n")).unwrap();
+    std::fs::copy(&old, &file).unwrap();
+    studio.restart(0, server);
+    wait_until("it is up", || studio.client_of(0).world_time().is_ok());
+    studio.start_store(server);
+    let is_in_doubt = |id| {
+        studio.client_of(id).facts().is_err_and(|it| it.to_string().contains("has lost confirmed"))
+    };
+    wait_until("all are in doubt", || (0..4).all(is_in_doubt));
+    wait_until("the loss is accepted", || studio.client_of(0).accept_loss_of_facts().is_ok());
+    wait_until("facts are given", || admin.facts().is_ok());
+    let names = Vec::from_iter(admin.facts().unwrap().into_iter().map(|it| it.name));
+    assert_eq!(names, ["first", "second"]);
+}
