@@ -120,6 +120,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restore-keeps-old-inputs`](restore-keeps-old-inputs.md) | Mended |
 | [`unknown-after-restarts`](unknown-after-restarts.md) | Mended |
 | [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
+| [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Open |
 
 ### Tools that mislead
 
@@ -226,6 +227,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 | [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
 | [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
+| [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Open |
 
 ### Broken promises of time
 
@@ -395,6 +397,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`fresh-cut-bars-patch`](fresh-cut-bars-patch.md) | Mended |
 | [`first-date-by-a-slow-clock`](first-date-by-a-slow-clock.md) | Mended |
 | [`starter-breaks-a-tie`](starter-breaks-a-tie.md) | Mended |
+| [`doubt-bars-repair`](doubt-bars-repair.md) | Mended |
 
 ## Found before `9f52cbd2`
 
