@@ -32,6 +32,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A page that was kicked keeps its gateways' slots | [`ended-page-keeps-slots`](bugs/ended-page-keeps-slots.md) |
 | A restore drops the pending commands of a player whom `validate` has refused | [`restore-drops-held-commands`](bugs/restore-drops-held-commands.md) |
 | A PostgreSQL in LATIN1 refuses some facts' names | [`latin1-refuses-names`](bugs/latin1-refuses-names.md) |
+| A server that is cut off from etcd confirms a fact by the old quorum while the cluster grows | [`growth-outruns-witnesses`](bugs/growth-outruns-witnesses.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
 | The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
 | The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
@@ -66,6 +67,9 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A rescue just after a patch gives another state than the last, in 3 of 32 runs of its test | The test read its leaver too early: at tick 21, and not at 137 to 141. It went by `ClusterStatus::sessions`, an estimate that rounds down while a shard moves. Now that it waits for `online` to be false, 80 runs of 80 passed on crowded cores, and four of those would have failed |
 | An event whose step has zeroed the surroundings gets the time 0 | No step may change them. `stage` refused such rules in the one run. Rules that do it too rarely for that check would give the time 0, by reading |
 | The simulator's `deposed-survivor` seed 124 gave a command a false tick | A cheat had two payloads at seven ticks, and the checker tried only six. With a wider search it replays the salvaged copy exactly |
+| A writer drops a change of facts that got 503 from it, though a repeat through another server was confirmed | In one run, both witnesses lost their disks, and the store went back and restarted again. They refused facts until the writer returned, and it put the change back. By reading, no gap is written until a witness or every member has answered |
+| A frozen server makes a change of facts that its backend has given up, after a later one | None of ten landed, when the backend had closed its connection. A request that the network holds cannot be told from a new one, so [the guide](../docs/world.md#facts) asks for `if_revision` |
+| `admitted/open` is never cleared | By reading, it only bars the way back to a release that cannot read what this one has saved, and that stays so. A later change of format will need a key of its own |
 | One damaged record fails every read of facts | By reading it does, with an error, and no wrong fact is given |
 | A login does not check expiry again after a wait for the store | By reading: the token was good when its Join came |
 | A login's cookie of 48 bits can be guessed | By a second reading: a guess needs the token's key, at 500 a second |

@@ -24,7 +24,7 @@ The burden is turned round, in `Mirror` itself. All that a mirror has read or bo
 ## Elsewhere
 
 Servers after a patch or a loan, and [`merge-store`](merge-skips-confirmed-facts.md), are mended with it.
-By reading, a writer can still give up a change that was confirmed when the backend repeated it through another server. That takes a writer which has read nothing since, and the loss of every witness's memory.
+A writer was suspected of giving up a change that was confirmed when the backend repeated it through another server. [It did not](../suspects.md#refuted).
 
 ## Tests
 

@@ -26,9 +26,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A server that has written no page of a renewal for so long is relieved.
 const RENEWER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
 
-const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
-    unless another puts them back, merge the store's later copy, or give `\"accept_loss\": true` to \
-    POST /v1/facts";
+const HAS_LOST: &str = "the store has lost confirmed changes of facts, or one that was under way, \
+    which this server lacks too: unless another puts them back, merge the store's later copy, or give \
+    `\"accept_loss\": true` to POST /v1/facts";
 const MAY_HAVE_LOST: &str = "too many servers have not answered since this one or the store started, \
     and they may know of later facts: start or retire them, or give `\"accept_loss\": true` to \
     POST /v1/facts";

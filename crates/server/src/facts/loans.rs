@@ -45,7 +45,8 @@ pub async fn borrow_from_best(hub: Arc<Hub>, peers: Vec<ServerId>) -> Option<()>
     let (facts, answers) = (&hub.facts, seen::exchange(&hub, peers).await);
     let (theirs, peer) = answers.iter().filter_map(|(peer, it)| Some((it.held?, *peer))).max()?;
     let _one_at_a_time = facts.borrowing.try_lock().ok()?;
-    let (ours, limit) = match facts.seen().held {
+    let held = *facts.held.borrow();
+    let (ours, limit) = match held {
         Some(ours) if theirs > ours => (ours, NEWS_WITHIN),
         // Players keep what they know, rather than learn facts that are known to be old.
         None if theirs >= facts.position.load(Relaxed) => (0, ALL_WITHIN),

@@ -5,6 +5,7 @@ mod fence;
 mod holding;
 mod keeper;
 pub mod loans;
+pub mod newcomer;
 mod quorum;
 pub mod receipts;
 pub mod seen;
@@ -96,13 +97,15 @@ pub struct Handle {
     informed_in: Mutex<Option<Run>>,
     /// See [`seen::Seen::remembers`].
     remembers: AtomicBool,
+    /// See [`newcomer`].
+    is_newcomer: AtomicBool,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
     pub turns: turns::Turns,
 }
 
-pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
+pub fn queue(is_newcomer: bool) -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, position, saved, saver, witnessed, held) = Default::default();
     let (informed_in, trouble, borrowing) = Default::default();
@@ -117,6 +120,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         held,
         informed_in,
         remembers: AtomicBool::new(false),
+        is_newcomer: is_newcomer.into(),
         trouble,
         borrowing,
         turns: turns::Turns::default(),
@@ -138,6 +142,9 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>, is_sealed: bool) -> Resu
         tokio::runtime::Handle::current().block_on(loan);
     }
     tokio::spawn(loans::keep_borrowing(hub.clone(), silence));
+    if hub.facts.is_newcomer.load(Acquire) {
+        tokio::spawn(newcomer::settle_in(hub.clone()));
+    }
     for worker in &hub.workers {
         let (hub, mut needed) = (hub.clone(), worker.needs_facts.subscribe());
         tokio::spawn(async move {
@@ -231,13 +238,6 @@ impl Handle {
 
     fn is_informed_in(&self, run: Run) -> bool {
         *self.informed_in.lock() == Some(run)
-    }
-
-    fn seen(&self) -> seen::Seen {
-        // The position is read last, so that it takes in all that the others say.
-        let informed_in = *self.informed_in.lock();
-        let (held, remembers) = (*self.held.borrow(), self.remembers.load(Acquire));
-        seen::Seen { position: self.position.load(Relaxed), held, informed_in, remembers }
     }
 
     fn has_published(&self) -> bool {

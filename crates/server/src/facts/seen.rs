@@ -44,6 +44,20 @@ pub struct Seen {
     /// Whether its position takes in every change of which this server was ever a witness.
     #[serde(default)]
     pub remembers: bool,
+    /// Those by whom it reckons a quorum of witnesses.
+    #[serde(default)]
+    pub members: Vec<ServerId>,
+}
+
+impl Seen {
+    fn by(hub: &Hub) -> Seen {
+        let (facts, members) = (&hub.facts, Quorum::of(hub).members().collect());
+        // The position is read last, so that it takes in all that the others say.
+        let informed_in = *facts.informed_in.lock();
+        let held = *facts.held.borrow();
+        let remembers = facts.remembers.load(Acquire) && !facts.is_newcomer.load(Acquire);
+        Seen { position: facts.position.load(Relaxed), held, informed_in, remembers, members }
+    }
 }
 
 pub fn peers(hub: &Hub) -> Vec<ServerId> {
@@ -75,7 +89,7 @@ pub async fn get_informed(hub: &Hub, run: Run) {
     let quorum = Quorum::of(hub);
     let members = quorum.members().len();
     let mut heard = exchange(hub, quorum.members().filter(|it| *it != hub.me.id).collect()).await;
-    heard.insert(hub.me.id, hub.facts.seen());
+    heard.insert(hub.me.id, Seen::by(hub));
     let unknown = quorum.members().filter(|it| heard.get(it).is_none_or(|it| !it.remembers));
     // Once all have answered, there is nobody to wait for.
     let is_enough = heard.len() == members
@@ -121,7 +135,7 @@ pub async fn furthest_known(hub: &Hub) -> u64 {
 pub async fn hear(hub: &Hub, position: u64) -> Seen {
     hub.facts.position.fetch_max(position, Relaxed);
     save_soon(hub, position).await;
-    hub.facts.seen()
+    Seen::by(hub)
 }
 
 /// Returns whether the disk has noted that position in time. [`keep_saved`] reports one that is broken.
@@ -134,7 +148,7 @@ fn file(hub: &Hub) -> PathBuf {
     file_in(&hub.config.data, hub.cluster.id)
 }
 
-fn file_in(data: &Path, cluster: u64) -> PathBuf {
+pub(super) fn file_in(data: &Path, cluster: u64) -> PathBuf {
     data.join(format!("facts-{cluster:016x}.json"))
 }
 
