@@ -398,6 +398,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`first-date-by-a-slow-clock`](first-date-by-a-slow-clock.md) | Mended |
 | [`starter-breaks-a-tie`](starter-breaks-a-tie.md) | Mended |
 | [`doubt-bars-repair`](doubt-bars-repair.md) | Mended |
+| [`growth-outruns-witnesses`](growth-outruns-witnesses.md) | Mended |
 
 ## Found before `9f52cbd2`
 
