@@ -1,14 +1,14 @@
 # `restore-ends-second-server`
 
-Open. `restore --quarantine` runs again a migration that its own check has seen to crash. With a few such players every server ends at once, and the restore stops part way.
+Mended. `restore --quarantine` ran again a migration that its own check had seen to crash. With a few such players every server ended at once, and the restore stopped part way.
 
 A tester, a model, found it with real processes.
 
-## How it shows
+## How it showed
 
-The migration crashes on eight players as an old backup has them. Each has had a command, and is of the cluster's version by now. Each `restore` ends one server, until it names all eight and advises `--quarantine`. With that flag all four servers end, in 3 runs of 3. With one such player a second server ends, in 3 of 3. With `--control`, where the migration returns an error, none does. Builds from before `39b9efd4` do the same.
+The migration crashes on eight players as an old backup has them. Each has had a command, and is of the cluster's version by now. Each `restore` ended one server, until it named all eight and advised `--quarantine`. With that flag all four servers ended, in 3 runs of 3. With one such player a second server ended, in 3 of 3. Where the migration only returned an error, none did.
 
-With `--refused`, a patch has quarantined the players' present states. All four servers then restart in place, in 2 runs of 2. Before `39b9efd4` none did, so that part is a regression.
+If a patch had quarantined the players' present states, all four servers restarted in place, in 2 runs of 2. That part came with `39b9efd4`.
 
 ## The promise
 
@@ -16,17 +16,26 @@ S12: a crash in the game's code costs at most one server for that player. And do
 
 ## Cause
 
-`of_import` (crates/node/src/serve/migration.rs) migrates the backup's state if the player has any record of commands, unless an incident is under the player's own ID. The check reports a crash under a hash of the state. `restore` marks the player as quarantined (crates/server/src/cli/backup.rs), but `restore_bars` records that only after the import. Imports go to all servers at once.
+`of_import` (crates/node/src/serve/migration.rs) migrated the backup's state if the player had any record of commands, unless an incident was under the player's own ID. The check reports a crash under a hash of the state, and the player's own quarantine is recorded only after the import. Imports go to all servers at once.
 
 ## Elsewhere
 
-By reading, a player who is quarantined in the backup itself skips the check, and takes the same path.
+A player who was quarantined in the backup itself skipped the check, and took the same path.
 
-## Proposed cure
+## Fix
 
-Let the import say that the player comes in quarantine, and have `of_import` not migrate it. Its pending commands are then listed as lost, as they are now after the crash.
-That changes a message between servers, and has not been tried. To take `39b9efd4` back would bring back [`restore-drops-held-commands`](restore-drops-held-commands.md), which loses commands.
+An import says whether the leader may migrate it (`may_migrate`). The server that takes `/v1/import` forbids that in two cases:
 
-## Test
+- The state has a crash report from the check.
+- The player comes in quarantine, and no command needs the migration (`left_unmigrated`, in crates/server/src/http/backup.rs). If one does, the check tries that player like any other, but its failure needs no flag.
 
-[Its script](../../testing/reproductions/migrations/restore-ends-second-server.py) is expected to fail.
+Never to migrate a quarantined player would have been simpler. But that would lose the command that an operator sends to mend such a player, although its migration is sound.
+
+## Tests
+
+The four in `sdk/host/tests/tally/restores.rs`. The first three fail without the fix, and the last shows that the command is kept.
+
+## Cost
+
+A field in a message between servers. For each quarantined player of an earlier version, the check and the import each ask its leader one or two more questions.
+A command that reaches such a player between the import's question and the import itself is listed as lost.

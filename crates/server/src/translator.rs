@@ -79,6 +79,12 @@ pub fn read_json(text: &RawValue) -> Result<Value> {
     Ok(serde_json::from_str(text.get())?)
 }
 
+/// A player may be sound as it is now, so a failure on a backup's state is reported under a hash.
+fn culprit_of_state(session: SessionId, version: u32, state: &[u8]) -> SessionId {
+    let hash = Digest::of(&[&session.0.to_le_bytes(), &version.to_le_bytes(), state]);
+    SessionId(u64::from_le_bytes(hash.0))
+}
+
 impl Translator {
     pub fn start(
         rules: Arc<dyn Rules>,
@@ -153,6 +159,12 @@ impl Translator {
         Some(done)
     }
 
+    /// Whether [`Calls::try_state`] has ended a server with this state.
+    pub fn is_fatal(&self, session: SessionId, version: u32, state: &[u8]) -> bool {
+        let culprit = culprit_of_state(session, version, state);
+        self.reports.lock().by_session.contains_key(&culprit)
+    }
+
     /// Rises with each release, after which a call that was barred may be made again.
     pub fn releases(&self) -> u64 {
         self.reports.lock().releases
@@ -215,9 +227,7 @@ impl Calls {
         if !(1..=MAX_STATE_BYTES).contains(&state.len()) {
             return Err(format!("no state has {} bytes", state.len()));
         }
-        // The player may be sound as it is now, so a failure is reported under a hash.
-        let hash = Digest::of(&[&session.0.to_le_bytes(), &version.to_le_bytes(), state]);
-        let culprit = SessionId(u64::from_le_bytes(hash.0));
+        let culprit = culprit_of_state(session, version, state);
         let judge = |state: &[u8]| {
             self.call_for(culprit, Call::Migrate, || self.rules.try_state(session, version, state))
         };

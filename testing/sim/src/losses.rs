@@ -152,6 +152,7 @@ impl<G: Playtest> World<G> {
                     commands: commands.into(),
                     after,
                     since: None,
+                    may_migrate: true,
                     oldest_token_unix_ms: 0,
                     earlier_version: None,
                 },

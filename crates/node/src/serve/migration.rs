@@ -54,6 +54,7 @@ pub(super) fn of_import<G: Game>(
         after,
         since,
         earlier_version,
+        may_migrate: true,
         oldest_token_unix_ms,
     } = request
     else {
@@ -95,6 +96,7 @@ pub(super) fn of_import<G: Game>(
         after,
         since,
         earlier_version: None,
+        may_migrate: true,
         oldest_token_unix_ms,
     };
     (session.has_pending_commands() || is_repeat).then_some(import)

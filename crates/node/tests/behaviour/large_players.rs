@@ -33,6 +33,7 @@ fn with_large_players(count: u64) -> Cluster {
             after,
             since,
             earlier_version,
+            may_migrate: true,
             oldest_token_unix_ms: 0,
         };
         answer(&mut cluster, import);

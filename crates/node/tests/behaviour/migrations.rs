@@ -37,6 +37,7 @@ fn begin_restore(cluster: &mut Cluster, backup: Player) -> Request {
         commands,
         after,
         since: None,
+        may_migrate: true,
         oldest_token_unix_ms: 0,
         earlier_version,
     }

@@ -37,6 +37,7 @@ fn import_of(backup: &admin::Player, after: Era) -> Request {
         commands,
         after: Some(after),
         since: None,
+        may_migrate: true,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     }
@@ -160,6 +161,7 @@ fn a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era() {
     let overtakers = [
         Request::Delete { session: OFFLINE, key: 1 },
         Request::Import {
+            may_migrate: true,
             oldest_token_unix_ms: 0,
             session: OFFLINE,
             tick: Tick(0),
@@ -425,6 +427,7 @@ fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_st
         commands: commands.into(),
         after: None,
         since: None,
+        may_migrate: true,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     };

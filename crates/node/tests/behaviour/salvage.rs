@@ -317,6 +317,7 @@ fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
         state,
         commands,
         since: None,
+        may_migrate: true,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     };

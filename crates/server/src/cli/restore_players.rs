@@ -23,11 +23,12 @@ pub fn try_all(
     // One request at a time, so that states which crash the migration do not end all servers at once.
     for chunk in chunks {
         let (mut players, _) = chunk?.parse()?;
-        // One who was in quarantine must come back all the same.
         players.retain(|it| {
             let is_of_this_game = world.is_made_by(status)
                 && it.game_version.is_none_or(|version| version == world.version);
-            !(it.deleted || it.quarantined || is_of_this_game)
+            // The import of a quarantined player runs none of the game's code but a migration.
+            let is_old = it.game_version.unwrap_or(world.version) < status.identity.version;
+            !(it.deleted || (it.quarantined && !is_old) || is_of_this_game)
         });
         for player in &mut players {
             player.game_version.get_or_insert(world.version);
@@ -37,7 +38,11 @@ pub fn try_all(
                 "cannot try the players. If one has ended a server, the next run names it",
             )? {
                 say(&format!("Player {session} could not play: {why}"))?;
-                unfit.insert(SessionId(session.parse()?));
+                let session = SessionId(session.parse()?);
+                // One who was in quarantine must come back all the same.
+                if !page.iter().any(|it| it.session == session && it.quarantined) {
+                    unfit.insert(session);
+                }
             }
         }
     }

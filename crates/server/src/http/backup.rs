@@ -1,12 +1,13 @@
 //! The routes that a backup and a restore need, beside the export and the import of players.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use surefoot_game::{Identity, Region};
-use surefoot_node::admin::{Request, Response};
+use surefoot_game::{Identity, Region, SessionId};
+use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::commands::CommandLog;
 use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
 use surefoot_wire::ShardId;
@@ -70,7 +71,7 @@ pub async fn try_facts(
 
 /// Which of up to 4,096 exported players have states that this game cannot migrate or does not allow, and why.
 ///
-/// It changes nothing.
+/// It changes nothing. A quarantined player of an earlier version is tried only if its import would migrate it.
 #[utoipa::path(post, path = "/v1/try-players", tag = "backup", request_body = Vec<Player>,
     responses((status = 200, body = BTreeMap<String, String>)))]
 pub async fn try_players(
@@ -78,7 +79,8 @@ pub async fn try_players(
     Json(players): Json<Vec<Player>>,
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(players.len())?;
-    let alive = players.into_iter().filter(|it| !it.deleted);
+    let spared = left_unmigrated(&hub, &players).await?;
+    let alive = players.into_iter().filter(|it| !it.deleted && !spared.contains(&it.session));
     let states = alive.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state, it.commands)));
     let faults = hub.translator.run_each(
         states.collect::<Answer<Vec<_>>>()?,
@@ -88,6 +90,41 @@ pub async fn try_players(
         },
     );
     Ok(Json(faults.await.ok_or_else(Refusal::game_is_stuck)?.into_iter().flatten().collect()))
+}
+
+/// The quarantined players of an earlier version whose migration no command needs. A backup does not
+/// say why they are held, so it may be for a migration that crashes.
+pub(super) async fn left_unmigrated(hub: &Hub, players: &[Player]) -> Answer<BTreeSet<SessionId>> {
+    let is_old = |it: &Player| it.game_version.is_some_and(|of| of < hub.cluster.game.version);
+    let held = Vec::from_iter(players.iter().filter(|it| it.quarantined && is_old(it)));
+    let mut spared = BTreeSet::from_iter(held.iter().map(|it| it.session));
+    let asked = Vec::from_iter(held.iter().map(|it| Request::Commands { session: it.session }));
+    for (player, outcome) in held.iter().zip(hub.ask_while_answered(&asked).await) {
+        let Some(Response::Commands(log, _)) = if_answered(outcome)? else { continue };
+        // A repeated import must not bring back a command that the first one's migration has lost.
+        let saved: CommandLog = player.commands.as_ref().map(Into::into).unwrap_or_default();
+        let is_lost = |key: &u128| log.lost.iter().any(|(lost, _)| lost == key);
+        if log.pending.is_empty() && !saved.pending.iter().any(|(key, _)| is_lost(key)) {
+            continue;
+        }
+        // If the present state cannot be migrated, its commands cannot either.
+        match hub.ask_one(Request::Read { session: player.session }).await {
+            Err(Failure::Unmigrated(_)) => {}
+            outcome => {
+                if_answered(outcome)?;
+                spared.remove(&player.session);
+            }
+        }
+    }
+    Ok(spared)
+}
+
+/// A failure that is the player's own is left for its import to report.
+fn if_answered(outcome: Result<Response, Failure>) -> Answer<Option<Response>> {
+    match outcome {
+        Err(failure @ (Failure::NotLeader | Failure::Busy)) => Err(failure.into()),
+        outcome => Ok(outcome.ok()),
+    }
 }
 
 /// Put up to 4,096 exported facts back: all of them, or none.
