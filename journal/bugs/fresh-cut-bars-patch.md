@@ -10,13 +10,20 @@ That server did not yet know that it lacked the coordinator. So it was asked to 
 
 ## Fix
 
-After a rehearsal that could not read the coordinator, `patch` asks again who takes part. If some no longer do, it goes by the others' rehearsals.
-At first any failure was excused so, which a reader, a model, found too wide. A server that returns during the dry run still joins the switch unrehearsed.
+A rehearsal that has passed every other check, and cannot read the coordinator, ends with an exit code of its own (`NoCoordinator`, in crates/server/src/staging.rs).
+`patch` then asks that very server again. It goes on without it only if that now lacks the coordinator and leads nothing, or is silent. It names each server that it leaves out.
 
-## Test
+After the dry run, `patch` rehearses on every server that takes part and has not passed yet. Such a server must have the release staged, too.
 
-`cargo xtask promises --schedule patch-missed --seed 14098`. No test in CI shows it, since the cut must be 1 to 4 s old.
+## Tries that failed
+
+At first any failure was excused if some server had dropped out meanwhile. Then the failure's text had to match. Either could excuse one server's fault by another's cut, and a server that returned during the dry run joined the switch unrehearsed. A reader, a model, found that.
+
+## Tests
+
+The three in `sdk/host/tests/tally/rehearsals.rs`. The game holds each rehearsal until the test has made its fault, so none depends on timing. Each fails without the fix.
 
 ## Cost
 
-Such a patch begins 10 s later.
+Such a patch begins 10 s later. Every patch asks the servers once more before it closes the world.
+A server that returns after that question is not rehearsed, like one that returns after the patch.

@@ -33,6 +33,16 @@ const REHEARSAL_VARIABLE: &str = "SUREFOOT_REHEARSAL";
 /// A large world takes a while to load. But a file that has become a pipe is never read to its end.
 pub const REHEARSED_WITHIN: Duration = Duration::from_secs(120);
 
+/// A rehearsal has passed every check that needs no coordinator, and could not read that.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoCoordinator(pub String);
+
+impl NoCoordinator {
+    /// Only a rehearsal exits with it.
+    pub const EXIT_CODE: u8 = 7;
+}
+
 /// One build in one world.
 #[derive(Clone)]
 pub struct Release {
@@ -149,6 +159,7 @@ impl Staging {
         let (status, printed) =
             (child.wait()?, reader.join().expect("it only reads").unwrap_or_default());
         let why = printed.split_once("error: ").map_or("run `stage` again", |(_, why)| why.trim());
+        ensure!(status.code() != Some(NoCoordinator::EXIT_CODE.into()), NoCoordinator(why.into()));
         ensure!(status.success(), "{why} ({status})");
         Ok(())
     }

@@ -30,6 +30,7 @@ use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::parser;
 use crate::serve::process::{Parent, Seccomp};
 use crate::serve::{PlayersLeftBehind, Switched};
+use crate::staging::NoCoordinator;
 use crate::{Config, Secrets, Served, build, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -263,6 +264,7 @@ pub fn main<G: Served>() -> ExitCode {
                 }
                 _ if error.is::<PlayersLeftBehind>() => PlayersLeftBehind::EXIT_CODE.into(),
                 _ if error.is::<Switched>() => Switched::EXIT_CODE.into(),
+                _ if error.is::<NoCoordinator>() => NoCoordinator::EXIT_CODE.into(),
                 _ => ExitCode::FAILURE,
             }
         }

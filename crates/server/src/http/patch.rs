@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use surefoot_coordinator::{ClusterRecord, Stage};
@@ -15,11 +16,13 @@ use tokio::task::spawn_blocking;
 
 use super::{Answer, Refusal, Shared};
 use crate::hub::Hub;
-use crate::staging::Release;
+use crate::staging::{NoCoordinator, Release};
 
 pub const PROGRESS_PATH: &str = "/internal/patch";
 pub const REHEARSAL_PATH: &str = "/internal/patch/rehearsal";
 pub const RESIDENTS_PATH: &str = "/internal/patch/residents";
+/// The status of a rehearsal that has failed with [`NoCoordinator`].
+pub const NO_COORDINATOR: StatusCode = StatusCode::FAILED_DEPENDENCY;
 
 /// A later release of Surefoot reads this from an earlier one, so fields may only be added.
 #[derive(Serialize, Deserialize)]
@@ -78,7 +81,10 @@ fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
 /// Says why the staged release that the body names could not start here, if it could not.
 pub async fn rehearse(State(hub): Shared, release: String) -> Answer<Json<Option<String>>> {
     let outcome = spawn_blocking(move || hub.config.staging().rehearse(&release)).await;
-    Ok(Json(outcome.map_err(Refusal::unavailable)?.err().map(|why| format!("{why:#}"))))
+    match outcome.map_err(Refusal::unavailable)? {
+        Err(why) if why.is::<NoCoordinator>() => Err(Refusal::new(NO_COORDINATOR, why)),
+        outcome => Ok(Json(outcome.err().map(|why| format!("{why:#}")))),
+    }
 }
 
 /// The next page of a shard's players in memory, whose rows in the store may be old.

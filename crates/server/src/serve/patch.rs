@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use surefoot_coordinator::Coordinator;
 
-use crate::staging::Release;
+use crate::staging::{NoCoordinator, Release};
 use crate::{Config, build, founding, http};
 
 /// The stop was orderly, and the disks are sealed.
@@ -42,13 +42,17 @@ pub fn start_clusters_release(config: &Config, coordinator: &Coordinator) {
 /// server has the ports and the disks, so this takes neither.
 pub fn finish_rehearsal(
     config: &Config,
-    coordinator: &Coordinator,
+    coordinator: Result<Coordinator>,
     ours: &Release,
     expected: &str,
 ) -> Result<()> {
-    let record = coordinator.cluster_record().context("its coordinator holds no cluster")?;
-    founding::check_constants(config, &record.cluster)?;
+    if let Ok(coordinator) = &coordinator {
+        let record = coordinator.cluster_record().context("its coordinator holds no cluster")?;
+        founding::check_constants(config, &record.cluster)?;
+    }
     ensure!(ours.name() == expected, "the staged files are damaged: run `stage` again");
     http::identity(config)?;
-    http::client(config.tls.as_ref().map(|tls| &*tls.ca)).context("bad tls.ca").map(drop)
+    http::client(config.tls.as_ref().map(|tls| &*tls.ca)).context("bad tls.ca").map(drop)?;
+    // This comes last, since `patch` may excuse it.
+    coordinator.map(drop).map_err(|why| NoCoordinator(format!("{why:#}")).into())
 }

@@ -3,6 +3,7 @@
 mod events;
 mod failures;
 mod patches;
+mod rehearsals;
 mod restores;
 #[path = "../../../tests/studio.rs"]
 #[allow(dead_code, reason = "the other tests of a studio's programs use the rest")]

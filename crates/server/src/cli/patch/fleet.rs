@@ -12,9 +12,9 @@ use surefoot_service::signals::Stop;
 use tokio::runtime::Runtime;
 
 use crate::api::Problem;
-use crate::http::patch::{PROGRESS_PATH, Progress, REHEARSAL_PATH};
+use crate::http::patch::{NO_COORDINATOR, PROGRESS_PATH, Progress, REHEARSAL_PATH};
 use crate::serve::process;
-use crate::staging::REHEARSED_WITHIN;
+use crate::staging::{NoCoordinator, REHEARSED_WITHIN};
 use crate::{AdminClient, Config, Secrets, http, origin};
 
 /// A dead machine closes no connection, and players are waiting.
@@ -121,31 +121,28 @@ impl<'a> Fleet<'a> {
         Ok(first.context("no server gives the facts")?.0)
     }
 
-    /// Fails if the staged `release` could not start on one of these servers.
-    pub fn rehearse(&self, release: &str, servers: &[Member]) -> Result<()> {
+    /// Whether the staged `release` could start on each of these servers. `false` if that has died.
+    pub fn rehearse(&self, release: &str, servers: &[Member]) -> Vec<Result<bool>> {
         let ask = async |member: &Member| {
             let request = self.request(Method::POST, member, REHEARSAL_PATH)?;
             let request =
                 request.body(release.to_owned()).timeout(REHEARSED_WITHIN + ANSWER_WITHIN);
             let response = match request.send().await {
                 Ok(response) => response,
-                // A server that has just died follows when it starts, like any that is down.
-                Err(_) if self.ask(member).await.is_err() => return Ok(()),
+                Err(_) if self.ask(member).await.is_err() => return Ok(false),
                 Err(why) => bail!(why),
             };
-            // An earlier release of Surefoot has no such route.
-            if response.status() != StatusCode::NOT_FOUND
-                && let Some(why) = response.error_for_status()?.json::<Option<String>>().await?
-            {
-                bail!(why);
+            match response.status() {
+                // An earlier release of Surefoot has no such route.
+                StatusCode::NOT_FOUND => Ok(true),
+                NO_COORDINATOR => bail!(NoCoordinator(response.json::<Problem>().await?.error)),
+                _ => match response.error_for_status()?.json::<Option<String>>().await? {
+                    Some(why) => bail!(why),
+                    None => Ok(true),
+                },
             }
-            Ok(())
         };
-        let outcomes = self.runtime.block_on(join_all(servers.iter().map(ask)));
-        servers.iter().zip(outcomes).try_for_each(|(server, outcome)| {
-            outcome
-                .with_context(|| format!("this release could not start on server {}", server.id.0))
-        })
+        self.runtime.block_on(join_all(servers.iter().map(ask)))
     }
 
     /// The members whose answers in a `round` are as `wanted`.
@@ -186,6 +183,12 @@ impl Round {
     /// Whether the coordinator has this server lead any shard.
     pub fn leads(&self, server: ServerId) -> bool {
         self.leaders.contains(&server)
+    }
+
+    /// A server that lacks the coordinator and leads nothing misses a switch, like one that is down.
+    pub fn takes_part(&self, server: ServerId) -> bool {
+        let answer = self.answers.get(&server);
+        answer.is_some_and(|it| it.vouched_record.is_some() || self.leads(server))
     }
 
     /// How many shards are led by a process that started after so many patches.

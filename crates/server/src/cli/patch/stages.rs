@@ -18,7 +18,8 @@ use crate::AdminError;
 use crate::api::Incident;
 use crate::cli::{remote, say};
 use crate::founding::check_order;
-use crate::staging::Release;
+use crate::http::patch::Progress;
+use crate::staging::{NoCoordinator, Release};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -53,6 +54,8 @@ struct Run<'a> {
     closed_at: Instant,
     /// The servers that have answered this run at any time.
     answered: BTreeSet<ServerId>,
+    /// The servers on which this release could start.
+    rehearsed: BTreeSet<ServerId>,
 }
 
 /// `try_players` makes the dry run, and is told whether any may be online. `close_facts` is called once
@@ -73,6 +76,7 @@ pub fn run(
         witness: None,
         closed_at: Instant::now(),
         answered: BTreeSet::new(),
+        rehearsed: BTreeSet::new(),
     };
     let is_running = run.is_running();
     if is_running && *run.record.stage() == Stage::Open && !choices.dry_run {
@@ -87,10 +91,7 @@ pub fn run(
         return say("This build could take every player. Nothing was done.");
     }
     if !is_running {
-        // A dry run can take minutes.
-        let ready = run.await_store().and_then(|()| run.await_coordinator());
-        let ready = ready.and_then(|()| run.await_old_servers());
-        ready.and_then(|()| run.plan_drains()).context("the world stays open")?;
+        run.await_readiness().and_then(|()| run.plan_drains()).context("the world stays open")?;
         run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
@@ -147,7 +148,7 @@ impl Run<'_> {
         if self.choices.dry_run { Ok(()) } else { self.plan_quarantine(findings) }
     }
 
-    fn check_servers(&self) -> Result<()> {
+    fn check_servers(&mut self) -> Result<()> {
         let (round, name) = (self.fleet.ask_all(), self.ours.name());
         let Round { answers, silent, .. } = &round;
         for (server, why) in silent {
@@ -156,40 +157,70 @@ impl Run<'_> {
                 server.0
             ))?;
         }
-        let lacking = answers.values().filter(|it| !it.staged.contains(&name));
-        let lacking = Vec::from_iter(lacking.map(|it| it.server.0.to_string())).join(", ");
-        ensure!(
-            lacking.is_empty() || self.choices.unstaged,
-            "this release is not staged on servers {lacking}: run this build's `stage` there, with \
-             the same world file"
-        );
+        answers.keys().filter(|it| !round.takes_part(**it)).try_for_each(|it| say_cut_off(*it))?;
+        self.check_staged(answers.values())?;
         let is_old =
             |it: &String| *it != name && Release::named(it, self.record.last_played()).is_some();
         let is_open = *self.record.stage() == Stage::Open;
         if is_open && !answers.values().all(|it| it.staged.iter().any(is_old)) {
             say("The old build is not staged on every server. To go back, run its `stage` first.")?;
         }
-        let staged = self.taking_part(&round, &name);
-        self.fleet.rehearse(&name, &staged).or_else(|failure| {
-            // A server that had only just been cut off knows that by now.
-            let still = self.taking_part(&self.fleet.ask_all(), &name);
-            let is_cut_off = format!("{failure:#}").contains("cannot read the coordinator")
-                && (1..staged.len()).contains(&still.len());
-            if is_cut_off { self.fleet.rehearse(&name, &still) } else { Err(failure) }
-        })
+        self.rehearse(&round).map(drop)
     }
 
-    /// A server without the coordinator takes no part in the switch, like one that is down.
-    fn taking_part(&self, round: &Round, release: &String) -> Vec<Member> {
-        self.fleet.members_in(round, |it| {
-            it.staged.contains(release) && (it.vouched_record.is_some() || round.leads(it.server))
-        })
+    fn check_staged<'a>(&self, servers: impl Iterator<Item = &'a Progress>) -> Result<()> {
+        let lacking = servers.filter(|it| !it.staged.contains(&self.ours.name()));
+        let lacking = Vec::from_iter(lacking.map(|it| it.server.0.to_string())).join(", ");
+        ensure!(
+            lacking.is_empty() || self.choices.unstaged,
+            "this release is not staged on servers {lacking}: run this build's `stage` there, with \
+             the same world file"
+        );
+        Ok(())
+    }
+
+    /// Rehearses this release on each server that would switch to it, unless that has passed already.
+    /// Returns whether any has passed now.
+    fn rehearse(&mut self, round: &Round) -> Result<bool> {
+        let (name, passed_before) = (self.ours.name(), self.rehearsed.len());
+        let due = self.fleet.members_in(round, |it| {
+            it.staged.contains(&name)
+                && round.takes_part(it.server)
+                && !self.rehearsed.contains(&it.server)
+        });
+        for (&Member { id, .. }, outcome) in due.iter().zip(self.fleet.rehearse(&name, &due)) {
+            match outcome {
+                Ok(true) => _ = self.rehearsed.insert(id),
+                Ok(false) => {
+                    say(&format!("Server {} has gone, and will follow when it starts.", id.0))?;
+                }
+                // A server that had only just been cut off knows that by now. If it has the
+                // coordinator, the fault is the release's.
+                Err(why) if why.is::<NoCoordinator>() && !self.fleet.ask_all().takes_part(id) => {
+                    say_cut_off(id)?;
+                }
+                Err(why) => bail!("this release could not start on server {}: {why:#}", id.0),
+            }
+        }
+        Ok(self.rehearsed.len() > passed_before)
+    }
+
+    /// A dry run can take minutes, in which servers come and go. So can the rehearsal on one that has come.
+    fn await_readiness(&mut self) -> Result<()> {
+        while *self.record.stage() == Stage::Open {
+            self.await_store()?;
+            self.await_coordinator()?;
+            self.await_old_servers()?;
+            let round = self.fleet.ask_all();
+            self.check_staged(round.answers.values().filter(|it| round.takes_part(it.server)))?;
+            if !self.rehearse(&round)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn await_coordinator(&self) -> Result<()> {
-        if *self.record.stage() != Stage::Open {
-            return Ok(());
-        }
         self.fleet.retry(SERVED_WITHIN, || match self.fleet.ask_all().without_coordinator() {
             Some(server) => {
                 bail!("server {} cannot use the coordinator: mend that, or stop it", server.0)
@@ -201,7 +232,7 @@ impl Run<'_> {
     /// A server of the previous release of Surefoot heeds no fence. One that missed the switch would
     /// confirm changes of facts in the old version of the game.
     fn await_old_servers(&self) -> Result<()> {
-        if *self.record.stage() != Stage::Open || self.choices.absent_are_stopped {
+        if self.choices.absent_are_stopped {
             return Ok(());
         }
         self.fleet.retry(SERVED_WITHIN, || match self.fleet.ask_all().absent_from_an_upgrade() {
@@ -461,6 +492,14 @@ impl Run<'_> {
     fn report(&self, text: &str) -> Result<()> {
         say(&format!("{:5.1} s  {text}", self.closed_at.elapsed().as_secs_f64()))
     }
+}
+
+fn say_cut_off(server: ServerId) -> Result<()> {
+    say(&format!(
+        "Server {} cannot use the coordinator, and will follow when it can. This release has not \
+         been tried there.",
+        server.0
+    ))
 }
 
 fn changes(old: &Identity, new: &Identity) -> String {
