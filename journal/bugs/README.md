@@ -182,7 +182,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 | [`altered-event-overruns-table`](altered-event-overruns-table.md) | Mended |
 | [`spare-slot-ends-server`](spare-slot-ends-server.md) | Mended |
-| [`restore-ends-second-server`](restore-ends-second-server.md) | Open |
+| [`restore-ends-second-server`](restore-ends-second-server.md) | Mended |
 
 ### Hangs
 
