@@ -162,7 +162,8 @@ impl WallClock {
         // Any date between the two middle votes is a median. The earlier is the safer to begin
         // with, since a player's time can never be put back.
         let (earlier, later) = (votes[(votes.len() - 1) / 2], votes[votes.len() / 2]);
-        let known = self.agreed.filter(|_| self.is_firm).or(self.latest_firm()).or(self.agreed);
+        // All go by the latest date that anybody has, or each could keep another median.
+        let known = self.latest_firm().or(self.agreed);
         let median = known.map_or(earlier, |it| it.clamp(earlier, later));
         let ayes = votes.iter().filter(|it| it.abs_diff(median) <= SKEW_MS).count();
         let Electorate { members, up, quorum } = electorate;
@@ -252,10 +253,8 @@ impl WallClock {
 
     /// A small fall is followed by a millisecond a vote, so that no later token seems the older.
     fn slew(&self, median: u64) -> u64 {
-        match self.agreed {
-            Some(it) if self.is_firm && (1..=SKEW_MS).contains(&it.saturating_sub(median)) => {
-                it - SLEW_MS
-            }
+        match self.agreed.filter(|_| self.is_firm).or_else(|| self.latest_firm()) {
+            Some(it) if (1..=SKEW_MS).contains(&it.saturating_sub(median)) => it - SLEW_MS,
             _ => median,
         }
     }

@@ -21,6 +21,7 @@ use crate::wall_clock::unissued_at;
 const REPLACEABLE_LEAD_MS: u64 = 3_600_000;
 
 /// A copy of the request that comes after a later kick must spare a player who has come back since.
+/// It is not confirmed, because a new kick looks the same if its server's date trails.
 pub(super) fn kick<G: Game>(
     serving: &mut Serving<G>,
     slot: Slot,
@@ -31,7 +32,7 @@ pub(super) fn kick<G: Game>(
     let is_late = today >= unissued_at(asked_unix_ms);
     let since_asked = unissued_at(asked_unix_ms)..=unissued_at(today);
     match is_late && since_asked.contains(&serving.session(slot).barred_before_unix_ms) {
-        true => Ok(()),
+        true => Err(Failure::Overtaken),
         false => bar_logins(serving, slot),
     }
 }

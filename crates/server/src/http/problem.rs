@@ -56,7 +56,7 @@ impl From<Failure> for Refusal {
             Failure::NotLeader => {
                 Refusal::unavailable("no leader answered in time: see the status")
             }
-            Failure::Busy | Failure::TooLarge => Refusal::unavailable(failure),
+            Failure::Busy | Failure::TooLarge | Failure::Overtaken => Refusal::unavailable(failure),
             Failure::BadImport => Refusal::bad_request(failure),
             Failure::UnknownKey => {
                 Refusal::new(StatusCode::GONE, "it has expired, or the player is offline")

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_client::{Ending, Refusal, Status};
 use surefoot_game::{Era, SessionId};
-use surefoot_node::admin::{Request, Response};
+use surefoot_node::admin::{Act, Request, Response};
 
 use super::{alone, log_in_dated, set_wall_clocks};
 use crate::cluster::{Cluster, SERVERS, ports};
@@ -134,11 +134,76 @@ fn a_late_copy_of_a_kick_spares_a_player_who_has_come_back() {
     cluster.run(200);
     let today = cluster.unix_ms();
     assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
-    assert_eq!(answer(&mut cluster, late), Response::Done);
+    assert!(matches!(answer(&mut cluster, late), Response::Failed(_)));
     cluster.run(10);
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
     kick(&mut cluster);
     assert_eq!(log_in_dated(&mut cluster, today), BARRED);
+}
+
+#[test]
+fn a_kick_from_a_server_whose_date_trails_is_not_confirmed_until_a_repeat_has_acted() {
+    let mut cluster = alone();
+    kick(&mut cluster);
+    cluster.run(200);
+    let today = cluster.unix_ms();
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+    let dated = |asked_unix_ms| Request::Once {
+        session: SessionId(0),
+        key: 1,
+        act: Act::Kick { asked_unix_ms },
+    };
+    assert!(matches!(answer(&mut cluster, dated(today - 3_600)), Response::Failed(_)));
+    let repeat = dated(cluster.unix_ms());
+    assert_eq!(answer(&mut cluster, repeat), Response::Done);
+    assert_eq!(log_in_dated(&mut cluster, today), BARRED);
+}
+
+fn spread_of_dates_ms<const N: usize>(cluster: &Cluster<N>) -> u64 {
+    let workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    let dates = Vec::from_iter(workers.map(|it| it.unix_ms(cluster.now).unwrap()));
+    dates.iter().max().unwrap() - dates.iter().min().unwrap()
+}
+
+#[test]
+fn four_servers_have_one_date_after_a_cut_though_two_clocks_are_a_little_fast() {
+    let mut cluster = Cluster::<4>::new(Default::default());
+    cluster.players.clear();
+    set_clocks(&mut cluster, [0, 0, 500, 500]);
+    cluster.run(200);
+    for _ in 0..300 {
+        cluster.to_peers.retain(|it| it.from != ports(0).players && it.to != ports(0).peers);
+        cluster.run(1);
+    }
+    assert!(spread_of_dates_ms(&cluster) > 400, "the others' median has not moved");
+    cluster.run(200);
+    assert!(spread_of_dates_ms(&cluster) < 30);
+}
+
+#[test]
+fn no_date_creeps_up_between_two_middle_clocks() {
+    let mut cluster = Cluster::<4>::new(Default::default());
+    cluster.players.clear();
+    set_clocks(&mut cluster, [0, 0, 500, 500]);
+    (0..30).for_each(|_| cluster.run(200));
+    assert_no_date_is_wrong(&cluster);
+}
+
+#[test]
+fn a_server_that_starts_while_the_date_follows_a_fall_has_the_others_date() {
+    let mut cluster = alone();
+    cluster.players.clear();
+    cluster.stop(0);
+    (1..SERVERS).for_each(|server| step_clock(&mut cluster, server, -900));
+    cluster.run(200);
+    cluster.start(0);
+    step_clock(&mut cluster, 0, -900);
+    for _ in 0..60 {
+        cluster.run(200);
+        assert!(spread_of_dates_ms(&cluster) < 30);
+    }
+    let date = cluster.servers[0].worker.as_ref().unwrap().unix_ms(cluster.now).unwrap();
+    assert!((date + 900).abs_diff(cluster.unix_ms()) < 30, "it has not followed the fall");
 }
 
 #[test]
