@@ -399,6 +399,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`starter-breaks-a-tie`](starter-breaks-a-tie.md) | Mended |
 | [`doubt-bars-repair`](doubt-bars-repair.md) | Mended |
 | [`growth-outruns-witnesses`](growth-outruns-witnesses.md) | Mended |
+| [`early-date-swallows-kick`](early-date-swallows-kick.md) | Mended |
+| [`even-cluster-has-two-dates`](even-cluster-has-two-dates.md) | Mended |
+| [`restart-skips-the-slew`](restart-skips-the-slew.md) | Mended |
 
 ## Found before `9f52cbd2`
 
