@@ -33,6 +33,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A restore drops the pending commands of a player whom `validate` has refused | [`restore-drops-held-commands`](bugs/restore-drops-held-commands.md) |
 | A PostgreSQL in LATIN1 refuses some facts' names | [`latin1-refuses-names`](bugs/latin1-refuses-names.md) |
 | A server that is cut off from etcd confirms a fact by the old quorum while the cluster grows | [`growth-outruns-witnesses`](bugs/growth-outruns-witnesses.md) |
+| A server of `9f52cbd2` that is cut off just before the upgrade's switch stores a fact | [`old-server-misses-closing`](bugs/old-server-misses-closing.md) |
 | The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
 | The status takes IDs that differ by 64 for one another | [`ids-taken-for-others`](bugs/ids-taken-for-others.md) |
 | The checker cannot replay one state of Puck's seed 61011150 | [`updates-in-an-unseen-era`](bugs/updates-in-an-unseen-era.md). The state was legal |
@@ -93,5 +94,4 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - A player's time after most clocks were ahead.
-- A server of `9f52cbd2` that is cut off just before the upgrade's switch, and stores a fact. One that was cut off earlier did: see [`old-server-puts-fact`](bugs/old-server-puts-fact.md).
 - The liveness probe of Kubernetes during a slow patch.

@@ -20,7 +20,7 @@ To have the stores refuse an old server's append was not built. It needs another
 
 ## Elsewhere
 
-By reading, an old server that is cut off between that check and the switch, and holds no replica or has settled, can still do it. So can one that was retired while it ran. The changelog still says to change no fact until every server runs the new build.
+An old server that was cut off just before the world closed [could still do it](old-server-misses-closing.md). By reading, so can one that was retired while it ran. The changelog still says to change no fact until every server runs the new build.
 
 ## Tests
 

@@ -91,8 +91,9 @@ pub fn run(
         return say("This build could take every player. Nothing was done.");
     }
     if !is_running {
+        let is_upgrade = fleet.ask_all().is_upgrade();
         run.await_readiness().and_then(|()| run.plan_drains()).context("the world stays open")?;
-        run.switch(close_facts)?;
+        run.switch(is_upgrade, close_facts)?;
     }
     run.open().context(RUN_AGAIN)
 }
@@ -230,12 +231,11 @@ impl Run<'_> {
     }
 
     /// A server of the previous release of Surefoot heeds no fence. One that missed the switch would
-    /// confirm changes of facts in the old version of the game.
+    /// confirm changes of facts in the old version of the game. So each must know the present record.
     fn await_old_servers(&self) -> Result<()> {
-        if self.choices.absent_are_stopped {
-            return Ok(());
-        }
-        self.fleet.retry(SERVED_WITHIN, || match self.fleet.ask_all().absent_from_an_upgrade() {
+        let (version, are_stopped) = (self.record.version, self.choices.absent_are_stopped);
+        let absent = || self.fleet.ask_all().absent_from_an_upgrade(version, are_stopped);
+        self.fleet.retry(SERVED_WITHIN, || match absent() {
             Some(server) if self.fleet.has_facts()? => bail!(
                 "server {} would miss the upgrade, and could still change facts. Bring it back, or \
                  make sure that it has stopped and add --absent-are-stopped",
@@ -369,13 +369,15 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
+    fn switch(&mut self, is_upgrade: bool, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
         // A build that has never been open has left the disks as settled as it found them.
         if !self.record.has_switched() {
             self.closed_at = Instant::now();
             self.write(Stage::ClosedFor(self.ours.name()), false).context(RUN_AGAIN)?;
             self.report("The world is closed, and clients are being told.")?;
-            if let Err(why) = close_facts().and_then(|()| self.settle()) {
+            // Players are waiting, and a dead server would hold up each round.
+            let heard = if is_upgrade { self.await_old_servers() } else { Ok(()) };
+            if let Err(why) = heard.and_then(|()| close_facts()).and_then(|()| self.settle()) {
                 self.write(Stage::Open, false).context(RUN_AGAIN)?;
                 bail!("the world is open again, on the old build: {why:#}");
             }
