@@ -402,6 +402,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`early-date-swallows-kick`](early-date-swallows-kick.md) | Mended |
 | [`even-cluster-has-two-dates`](even-cluster-has-two-dates.md) | Mended |
 | [`restart-skips-the-slew`](restart-skips-the-slew.md) | Mended |
+| [`old-server-misses-closing`](old-server-misses-closing.md) | Mended |
 
 ## Found before `9f52cbd2`
 
