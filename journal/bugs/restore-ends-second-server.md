@@ -21,6 +21,7 @@ S12: a crash in the game's code costs at most one server for that player. And do
 ## Elsewhere
 
 A player who was quarantined in the backup itself skipped the check, and took the same path.
+A player who was held already, for a step, kept that incident through the restore. So the next read ran the migration.
 
 ## Fix
 
@@ -29,13 +30,16 @@ An import says whether the leader may migrate it (`may_migrate`). The server tha
 - The state has a crash report from the check.
 - The player comes in quarantine, and no command needs the migration (`left_unmigrated`, in crates/server/src/http/backup.rs). If one does, the check tries that player like any other, but its failure needs no flag.
 
+If such an import replaces the state of a player who is held already, the incident becomes one of the migration (`follow_import`, in crates/node/src/serve/quarantine.rs).
+
 Never to migrate a quarantined player would have been simpler. But that would lose the command that an operator sends to mend such a player, although its migration is sound.
 
 ## Tests
 
 The four in `sdk/host/tests/tally/restores.rs`. The first three fail without the fix, and the last shows that the command is kept.
+`no_read_migrates_what_an_import_might_not_although_its_player_was_held_for_a_step`, in `crates/node/tests/behaviour/migrations.rs`, also failed first.
 
 ## Cost
 
 A field in a message between servers. For each quarantined player of an earlier version, the check and the import each ask its leader one or two more questions.
-A command that reaches such a player between the import's question and the import itself is listed as lost.
+A command that reaches such a player between the import's question and the import itself is listed as lost. A player who was held already cannot be read until its release, like any that is restored in quarantine.

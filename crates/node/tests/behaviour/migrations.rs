@@ -3,7 +3,7 @@
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Failure, Player, Request, Response};
-use surefoot_node::incident::{Incident, ReportNumber};
+use surefoot_node::incident::{Call, Incident, ReportNumber};
 
 use crate::cluster::Cluster;
 use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS};
@@ -116,6 +116,27 @@ fn it_keeps_those_of_a_player_whose_present_state_the_level_forbids() {
     let import = begin_restore(&mut cluster, backup);
     assert_eq!(answer(&mut cluster, import), Response::Imported(Vec::new()));
     assert_eq!(commands(&mut cluster), (vec![(1, 6), (2, 7)], Vec::new()));
+}
+
+#[test]
+fn no_read_migrates_what_an_import_might_not_although_its_player_was_held_for_a_step() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1, 3);
+    let backup = Player { earlier_version: Some(1), ..read(&mut cluster, OFFLINE) };
+    patch(&mut cluster, 2);
+    command(&mut cluster, 2, 7);
+    let incident = Incident { call: Call::Step, ..Incident::refusal(OFFLINE, "it fell") };
+    for worker in cluster.servers.iter_mut().flat_map(|it| &mut it.worker) {
+        let out = &mut Default::default();
+        worker.handle_crash_report(cluster.now, ReportNumber(1), incident.clone(), out);
+    }
+    let mut import = begin_restore(&mut cluster, backup);
+    if let Request::Import { may_migrate, .. } = &mut import {
+        *may_migrate = false;
+    }
+    assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
+    let read = answer(&mut cluster, Request::Read { session: OFFLINE });
+    assert_eq!(read, Response::Failed(Failure::Unmigrated(OFFLINE)));
 }
 
 #[test]
