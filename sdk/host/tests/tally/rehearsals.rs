@@ -68,7 +68,8 @@ fn a_patch_goes_on_without_a_server_that_finds_itself_cut_off_in_its_rehearsal()
     let next = staged(&world);
     let printed = patch(&mut world, &next, 0, cut_the_link);
     assert!(printed.contains("Server 3 cannot use the coordinator"), "{printed}");
-    assert_eq!(world.admin.status().unwrap().game_version, 2);
+    // The one that is cut off still answers, with the old version.
+    assert_eq!(world.studio.client_of(0).status().unwrap().game_version, 2);
 }
 
 #[test]
