@@ -85,6 +85,41 @@ fn a_new_clusters_map_replaces_the_old_whatever_its_versions() {
 }
 
 #[test]
+fn a_site_that_is_put_back_is_followed_though_its_versions_are_lower() {
+    let mut rig = Rig::new(Limits::default());
+    (0..SHARDS).for_each(|shard| rig.place(shard, 9, 1));
+    rig.run(Duration::from_millis(100));
+    let alive = std::mem::take(&mut rig.alive);
+    rig.run(Duration::from_millis(500));
+    rig.put_back();
+    (0..SHARDS).for_each(|shard| rig.place(shard, 2, 2));
+    rig.alive = alive;
+    rig.run(Duration::from_millis(400));
+    assert!(every_leader_is(&mut rig, |_| 2));
+}
+
+#[test]
+fn a_worker_that_is_behind_takes_no_route_back_and_after_a_silence_only_until_another_answers() {
+    let mut rig = Rig::new(Limits::default());
+    let answer_with = |rig: &mut Rig, version, leader| {
+        rig.put_back();
+        (0..SHARDS).for_each(|shard| rig.place(shard, version, leader));
+        rig.run(Duration::from_millis(400));
+    };
+    answer_with(&mut rig, 9, 1);
+    answer_with(&mut rig, 2, 2);
+    rig.run(Duration::from_secs(10));
+    assert!(every_leader_is(&mut rig, |_| 1));
+
+    let alive = std::mem::take(&mut rig.alive);
+    rig.run(Duration::from_secs(1));
+    rig.alive = alive;
+    answer_with(&mut rig, 2, 2);
+    answer_with(&mut rig, 9, 1);
+    assert!(every_leader_is(&mut rig, |_| 1));
+}
+
+#[test]
 fn a_copied_query_draws_no_more_than_its_own_size() {
     let mut rig = Rig::new(Limits::default());
     (0..SHARDS).for_each(|shard| rig.place(shard, 2, 1));
