@@ -33,6 +33,8 @@ pub struct Hub {
     pub cluster: Cluster,
     /// How many times the cluster had switched builds when this process started.
     pub patches: u32,
+    /// See [`Origin::patched_to`](crate::origin::Origin::patched_to).
+    pub patched_to: u64,
     pub release: Release,
     pub release_mark: ReleaseMark,
     pub me: Member,

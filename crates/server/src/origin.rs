@@ -10,13 +10,17 @@ use axum::http::{HeaderMap, HeaderName};
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use surefoot_coordinator::ClusterRecord;
+use surefoot_game::Digest;
 use surefoot_node::map::ServerId;
 
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::staging::Release;
 
 pub const CLUSTER: HeaderName = HeaderName::from_static("surefoot-cluster");
 const PATCHES: HeaderName = HeaderName::from_static("surefoot-patches");
+const PATCHED_TO: HeaderName = HeaderName::from_static("surefoot-patched-to");
 const SERVER: HeaderName = HeaderName::from_static("surefoot-server");
 /// What these paths carry has a meaning only within one origin.
 const BETWEEN_SERVERS: &str = "/internal/v1/";
@@ -26,21 +30,38 @@ const BETWEEN_SERVERS: &str = "/internal/v1/";
 pub struct Origin {
     pub cluster: u64,
     pub patches: u32,
+    /// A digest of the last patch's release, or else 0. If the whole site is put back, so is the count
+    /// of patches, which then no longer tells one release from another.
+    pub patched_to: u64,
 }
 
 impl Origin {
+    pub fn in_record(record: &ClusterRecord) -> Origin {
+        let patched_to = record.patch.as_ref().filter(|it| it.count > 0).map_or(0, |patch| {
+            let release = Release { build: patch.build.clone(), game: record.cluster.game };
+            let digest = Digest::of(&[release.name().as_bytes()]).0;
+            u64::from_le_bytes(*digest.first_chunk().expect("a digest has 8 bytes at least"))
+        });
+        Origin { cluster: record.cluster.id, patches: record.patches(), patched_to }
+    }
+
     /// The origin that an answer names.
     pub fn of(headers: &HeaderMap) -> Option<Origin> {
         let text = |name| headers.get(name)?.to_str().ok();
         Some(Origin {
             cluster: text(CLUSTER)?.parse().ok()?,
             patches: text(PATCHES)?.parse().ok()?,
+            patched_to: text(PATCHED_TO)?.parse().ok()?,
         })
     }
 
     /// Any server of another origin refuses a call with these.
     pub fn headers(self) -> HeaderMap {
-        HeaderMap::from_iter([(CLUSTER, self.cluster.into()), (PATCHES, self.patches.into())])
+        HeaderMap::from_iter([
+            (CLUSTER, self.cluster.into()),
+            (PATCHES, self.patches.into()),
+            (PATCHED_TO, self.patched_to.into()),
+        ])
     }
 
     /// So does any but this server.
@@ -53,7 +74,7 @@ impl Origin {
 
 impl Hub {
     pub fn origin(&self) -> Origin {
-        Origin { cluster: self.cluster.id, patches: self.patches }
+        Origin { cluster: self.cluster.id, patches: self.patches, patched_to: self.patched_to }
     }
 }
 
@@ -63,6 +84,7 @@ pub async fn check(State(hub): State<Arc<Hub>>, request: Request, next: Next) ->
     for (name, why) in [
         (CLUSTER, "this server belongs to another cluster"),
         (PATCHES, "a patch has come between this server and the caller: begin again"),
+        (PATCHED_TO, "this server and the caller have had different patches: begin again"),
         (SERVER, "another server has this address now"),
     ] {
         if request.headers().get(&name).is_some_and(|theirs| theirs != ours[&name]) {

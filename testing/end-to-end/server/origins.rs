@@ -14,29 +14,35 @@ use crate::patches::{NEXT, as_server, stage};
 use crate::rig::Rig;
 use crate::wait_until;
 
-#[test]
-fn a_server_that_has_missed_a_patch_passes_nothing_on_to_the_new_build() {
+const PLAYER: SessionId = SessionId(7);
+
+/// That is server 0. [`PLAYER`] has one command waiting.
+pub fn with_a_server_that_has_missed_a_patch() -> Rig {
     let mut rig = Rig::new(4);
     fs::create_dir_all(rig.file("coordinator")).unwrap();
     std::os::unix::fs::symlink(rig.file("coordinator"), rig.file("link")).unwrap();
     rig.configs[0].coordinator = CoordinatorConfig::embedded(rig.file("link"));
     rig.start_all();
-    let player = SessionId(7);
-    rig.admin(1).send_command(player, &teleport("before", 0.0)).unwrap();
+    rig.admin(1).send_command(PLAYER, &teleport("before", 0.0)).unwrap();
     stage(&rig, NEXT);
     rig.cli(&["drain", "0"]).unwrap();
     fs::remove_file(rig.file("link")).unwrap();
     wait_until("it has lost the coordinator", || rig.log(0).contains("it has been deleted"));
     as_server(&rig, 1, NEXT, "patch").unwrap();
     assert_eq!([0, 1].map(|it| rig.admin(it).status().unwrap().game_version), [1, 2]);
+    rig
+}
 
+#[test]
+fn a_server_that_has_missed_a_patch_passes_nothing_on_to_the_new_build() {
+    let rig = with_a_server_that_has_missed_a_patch();
     std::thread::scope(|scope| {
-        let sent = scope.spawn(|| rig.admin(0).send_command(player, &teleport("stale", 0.0)));
+        let sent = scope.spawn(|| rig.admin(0).send_command(PLAYER, &teleport("stale", 0.0)));
         rig.cli(&["backup", "backup"]).expect_err("its header would name the old version");
         assert!(sent.join().unwrap().unwrap_err().to_string().contains("503"));
     });
     assert!(!rig.file("backup").exists());
-    let commands = rig.admin(1).player(player).unwrap().unwrap().commands;
+    let commands = rig.admin(1).player(PLAYER).unwrap().unwrap().commands;
     assert_eq!(commands.unwrap().pending.len(), 1);
 }
 

@@ -2,12 +2,13 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use reqwest::blocking::Client;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use surefoot_game::SessionId;
 use surefoot_server::api::TokenRequest;
@@ -16,8 +17,10 @@ use surefoot_wire::Secret;
 
 use crate::brittle_game::brittle;
 use crate::crowd::Crowd;
+use crate::eras::cold_start::{copy, disks, put_back};
 use crate::figures::{now, wolf};
-use crate::patches::{UPGRADED, patch};
+use crate::origins::with_a_server_that_has_missed_a_patch;
+use crate::patches::{NEXT, UPGRADED, patch};
 use crate::player::Player;
 use crate::rig::{Rig, run};
 use crate::wait_until;
@@ -162,6 +165,68 @@ fn a_view_server_whose_seed_is_gone_follows_a_patch_and_finds_the_cluster_again(
     wait_until("it is the new build", || {
         program().is_ok_and(|it| it.starts_with(rig.file("views")))
     });
+    wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
+}
+
+/// The view server follows a patch, and is frozen while the whole site is put back to before that.
+fn undo_a_patch_behind_a_view_server() -> (Rig, Running) {
+    let mut rig = Rig::started(3);
+    let site = [disks(&rig), vec![rig.file("coordinator"), rig.file("store")]].concat();
+    let restart = |rig: &mut Rig, meanwhile: fn(&[PathBuf])| {
+        rig.stop_all();
+        rig.kill_store();
+        meanwhile(&site);
+        rig.start_store();
+        rig.start_all();
+    };
+    restart(&mut rig, copy);
+    for program in [rig.program, UPGRADED, NEXT] {
+        run(Command::new(program).current_dir(rig.file("")).args(["stage", "--releases=views"]))
+            .unwrap();
+    }
+    let view = serving(&rig, 0, &["--releases=views"]);
+    patch(&rig, UPGRADED);
+    assert_serves_as(&rig, &view, UPGRADED);
+    kill_process(Pid::from_child(&view.0), Signal::STOP).unwrap();
+    restart(&mut rig, put_back);
+    (rig, view)
+}
+
+#[track_caller]
+fn assert_serves_as(rig: &Rig, view: &Running, program: &str) {
+    let build = run(Command::new(program).arg("build")).unwrap();
+    wait_until("it is the cluster's build", || {
+        let staged = std::fs::read_link(format!("/proc/{}/exe", view.0.id()));
+        staged.is_ok_and(|it| it.to_string_lossy().contains(build.trim()))
+    });
+    wait_until("it has every shard", || ask_near(rig, 0, "") == Some((200, 0)));
+}
+
+#[test]
+fn a_view_server_follows_a_site_that_is_put_back_to_before_a_patch() {
+    let (rig, view) = undo_a_patch_behind_a_view_server();
+    kill_process(Pid::from_child(&view.0), Signal::CONT).unwrap();
+    assert_serves_as(&rig, &view, rig.program);
+}
+
+#[test]
+fn a_view_server_takes_no_other_patch_for_one_that_was_undone() {
+    let (rig, view) = undo_a_patch_behind_a_view_server();
+    patch(&rig, NEXT);
+    kill_process(Pid::from_child(&view.0), Signal::CONT).unwrap();
+    assert_serves_as(&rig, &view, NEXT);
+}
+
+#[test]
+fn a_view_server_does_not_go_back_for_a_server_that_has_missed_a_patch() {
+    let mut rig = with_a_server_that_has_missed_a_patch();
+    // Its seed is of the new build. It would end if it went by the other, which the frames name.
+    rig.configs.swap(0, 1);
+    let mut command = view_of(NEXT, &rig, 0, &rig.secrets.views[0]);
+    let mut view = Running(command.spawn().unwrap());
+    wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
+    thread::sleep(Duration::from_secs(3));
+    assert!(view.0.try_wait().unwrap().is_none());
     wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
 }
 

@@ -247,6 +247,7 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
         .route(view_feed::FRAME_PATH, get(view_feed::frame))
         .route(view_feed::FIGURES_PATH, get(view_feed::figures))
         .route(view_feed::GAME_PATH, get(view_feed::game))
+        .route(view_feed::CONFIRMATION_PATH, get(view_feed::confirm_origin))
         .route_layer(from_fn_with_state(hub.clone(), view_feed::forward))
         .route_layer(from_fn_with_state(hub.clone(), authorize_view));
     let app = axum::Router::from(open_routes().merge(guarded).merge(for_sources))

@@ -25,12 +25,22 @@ impl Bearings {
         (VARIABLE, serde_json::to_string(self).expect("bearings are plain data"))
     }
 
-    /// Whether to go by a server of this origin. One that has missed a patch has the old rules, and
-    /// only an address that the operator has given can lead to another cluster.
-    pub fn admit(&self, theirs: Origin, is_seed: bool) -> bool {
+    /// Whether to go by a server of this origin. Only an address that the operator has given can lead
+    /// to another cluster.
+    pub fn judge(&self, theirs: Origin, is_seed: bool) -> Verdict {
         match self.origin.filter(|ours| ours.cluster == theirs.cluster) {
-            Some(ours) => ours.patches <= theirs.patches,
-            None => is_seed,
+            Some(ours) if ours == theirs || ours.patches < theirs.patches => Verdict::Follow,
+            Some(_) => Verdict::FollowIfConfirmed,
+            None if is_seed => Verdict::Follow,
+            None => Verdict::Ignore,
         }
     }
+}
+
+pub enum Verdict {
+    Follow,
+    /// Either that server has missed a patch, and has the old rules, or the whole site has been put
+    /// back. Only the coordinator can tell.
+    FollowIfConfirmed,
+    Ignore,
 }

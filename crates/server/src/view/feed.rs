@@ -23,13 +23,14 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::bearings::Bearings;
+use super::bearings::{Bearings, Verdict};
 use super::board::Board;
 use super::figures::{Indexer, start_indexer};
 use super::reach::Reach;
 use super::rewind::Rewinder;
 use crate::http::view_feed::{
-    Asker, Builds, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, PATIENCE, ServedGame,
+    Asker, Builds, CONFIRMATION_PATH, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, PATIENCE,
+    ServedGame,
 };
 use crate::origin::Origin;
 
@@ -65,7 +66,7 @@ struct Way {
 enum Heard {
     /// With when it was asked for.
     Frame(Time, Frame),
-    /// The game of a later patch, or of a new cluster.
+    /// The game of a later patch, of a site that was put back, or of a new cluster.
     Successor(ServedGame),
 }
 
@@ -89,7 +90,7 @@ impl Feed {
         let mut failures = Failures::default();
         for (server, is_seed) in known.iter().map(|it| (it, false)).chain(seeds).cycle() {
             match self.served_game(server).await {
-                Ok(game) if self.board.bearings.lock().admit(game.origin(), is_seed) => {
+                Ok(game) if self.may_follow(server, game.origin(), is_seed).await => {
                     self.board.bearings.lock().origin = Some(game.origin());
                     return Ok(game);
                 }
@@ -117,9 +118,22 @@ impl Feed {
         let mut game: ServedGame = answer.json().await?;
         // Only its count of patches can tell whether an earlier release has come back.
         if let Some(ours) = self.board.bearings.lock().origin.filter(|_| !is_named) {
-            game.cluster = ours.cluster;
+            (game.cluster, game.patched_to) = (ours.cluster, ours.patched_to);
         }
         Ok(game)
+    }
+
+    async fn may_follow(&self, server: &str, theirs: Origin, is_seed: bool) -> bool {
+        let verdict = self.board.bearings.lock().judge(theirs, is_seed);
+        match verdict {
+            Verdict::Follow => true,
+            Verdict::FollowIfConfirmed => {
+                let request = self.get(server, CONFIRMATION_PATH).headers(theirs.headers());
+                let answer = request.send().await.and_then(Response::error_for_status);
+                answer.is_ok_and(|it| Origin::of(it.headers()) == Some(theirs))
+            }
+            Verdict::Ignore => false,
+        }
     }
 
     /// Keeps the board's snapshot and the history up to date, until another origin has taken the place
@@ -296,8 +310,11 @@ impl Feed {
         match self.fetch_frame(self.get(server, FRAME_PATH)).await {
             Err(error) if !is_unanswered(&error) => {
                 let game = self.served_game(server).await.map_err(reqwest::Error::without_url)?;
-                let (bearings, theirs) = (self.board.bearings.lock(), game.origin());
-                ensure!(bearings.origin != Some(theirs) && bearings.admit(theirs, is_seed), error);
+                let (ours, theirs) = (self.board.bearings.lock().origin, game.origin());
+                ensure!(
+                    ours != Some(theirs) && self.may_follow(server, theirs, is_seed).await,
+                    error
+                );
                 Ok(Heard::Successor(game))
             }
             heard => heard,

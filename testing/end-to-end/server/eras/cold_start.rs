@@ -19,17 +19,17 @@ use crate::wait_until;
 
 const ONLINE: SessionId = SessionId(1);
 
-fn disks(rig: &Rig) -> Vec<PathBuf> {
+pub fn disks(rig: &Rig) -> Vec<PathBuf> {
     rig.configs.iter().map(|it| it.data.clone()).collect()
 }
 
-fn copy(volumes: &[PathBuf]) {
+pub fn copy(volumes: &[PathBuf]) {
     for volume in volumes {
         run(Command::new("cp").arg("-a").args([volume, &volume.with_extension("copy")])).unwrap();
     }
 }
 
-fn put_back(volumes: &[PathBuf]) {
+pub fn put_back(volumes: &[PathBuf]) {
     for volume in volumes {
         fs::remove_dir_all(volume).unwrap();
         run(Command::new("cp").arg("-a").args([&volume.with_extension("copy"), volume])).unwrap();
