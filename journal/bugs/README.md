@@ -228,6 +228,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
 | [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
 | [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Open |
+| [`view-keeps-undone-upgrade`](view-keeps-undone-upgrade.md) | Open |
 
 ### Broken promises of time
 
@@ -403,6 +404,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`even-cluster-has-two-dates`](even-cluster-has-two-dates.md) | Mended |
 | [`restart-skips-the-slew`](restart-skips-the-slew.md) | Mended |
 | [`old-server-misses-closing`](old-server-misses-closing.md) | Mended |
+| [`relay-keeps-later-map`](relay-keeps-later-map.md) | Mended |
+| [`view-keeps-later-patch`](view-keeps-later-patch.md) | Mended |
+| [`view-keeps-undone-rule`](view-keeps-undone-rule.md) | Mended |
 
 ## Found before `9f52cbd2`
 
