@@ -14,10 +14,8 @@ A developer, a model, found it with real processes, while tracing [`unconfirmed-
 
 ## Fix
 
-A server in doubt repairs too, and stays in doubt. `Mirror::repairs_in_doubt` has the two exceptions:
-
-- A repair that would take the store beyond the mirror's own position could hide a later change.
-- A mirror that ends in its own server's unwitnessed writes could bring back [half of a change](repair-makes-half-a-change.md). If a change before those was confirmed, it has other witnesses.
+A server in doubt repairs too, and stays in doubt. `Mirror::repairs_in_doubt` has the one exception: a repair that would take the store beyond the mirror's own position could hide a later change.
+A second exception [lost confirmed changes](refusal-bars-repair.md).
 
 ## Elsewhere
 
@@ -27,7 +25,7 @@ A server that is cut off from the store when the loss is accepted still gives up
 ## Tests
 
 `servers_in_doubt_put_back_what_they_hold_so_that_an_accepted_loss_spares_it`, in `games/puck/bin/tests/world/losses.rs`, fails without the fix.
-`a_repair_in_doubt_goes_no_further_than_the_mirror_and_leaves_unwitnessed_changes_out`, in `crates/store/tests/stores/facts_given_up.rs`, has the exceptions.
+`a_repair_in_doubt_goes_no_further_than_the_mirror_and_needs_no_witness_of_its_last_write`, in `crates/store/tests/stores/facts_given_up.rs`, has the exception.
 
 ## Cost
 

@@ -330,10 +330,9 @@ impl Mirror {
     }
 
     /// Whether there is a repair to make even of a store that is doubted. It must hide no later change.
-    /// Nor may it hold own changes that found no witnesses: the lost log may have gone on without those.
     pub fn repairs_in_doubt(&self) -> bool {
         let room = self.furthest().saturating_sub(self.head.position);
-        (1..=room).contains(&(self.lost() as u64)) && self.vouched >= self.furthest()
+        (1..=room).contains(&(self.lost() as u64))
     }
 
     /// Whether there is a [`Mirror::renewal`] to make.

@@ -191,7 +191,7 @@ fn any_server_finishes_a_renewal_that_was_cut_short() {
 }
 
 #[test]
-fn a_repair_in_doubt_goes_no_further_than_the_mirror_and_leaves_unwitnessed_changes_out() {
+fn a_repair_in_doubt_goes_no_further_than_the_mirror_and_needs_no_witness_of_its_last_write() {
     let repairs = |mut mirror: Mirror, mut store: Copy| {
         catch_up(&mut mirror, &mut store.port);
         assert!(mirror.lost() > 0);
@@ -200,5 +200,5 @@ fn a_repair_in_doubt_goes_no_further_than_the_mirror_and_leaves_unwitnessed_chan
     let reader = || fresh_mirror(&mut Copy::lost().port);
     assert!(repairs(reader(), Copy::old()));
     assert!(!repairs(reader(), Copy::old().with(6, &[("ice", Some(3))])));
-    assert!(!repairs(Copy::lost().mirror, Copy::old()));
+    assert!(repairs(Copy::lost().mirror, Copy::old()));
 }
