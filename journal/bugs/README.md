@@ -407,6 +407,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`relay-keeps-later-map`](relay-keeps-later-map.md) | Mended |
 | [`view-keeps-later-patch`](view-keeps-later-patch.md) | Mended |
 | [`view-keeps-undone-rule`](view-keeps-undone-rule.md) | Mended |
+| [`refusal-bars-repair`](refusal-bars-repair.md) | Mended |
 
 ## Found before `9f52cbd2`
 
