@@ -26,7 +26,7 @@ The old quorum and the newcomers together always make a new quorum, so the reade
 
 ## Elsewhere
 
-A newcomer in a new zone also makes the quorum larger, and is mended with it. A reader with an old list of members believes no new run, since that must be listed in etcd.
+A newcomer in a new zone also makes the quorum larger, and is mended with it. An old member that [changes its zone](new-zone-outruns-witnesses.md) is not. A reader with an old list of members believes no new run, since that must be listed in etcd.
 By reading, two ways are left. A newcomer may also lose its disk before the cut ends, and with it the file. And founders are not marked, so the cut may come before the cluster has its first shard.
 
 ## Tests
