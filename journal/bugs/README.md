@@ -72,6 +72,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`backlog-forgotten-at-failover`](backlog-forgotten-at-failover.md) | Mended |
 | [`backup-overwritten-in-restore`](backup-overwritten-in-restore.md) | Mended |
 | [`restore-drops-held-commands`](restore-drops-held-commands.md) | Mended |
+| [`new-zone-outruns-witnesses`](new-zone-outruns-witnesses.md) | Open |
 
 ### Wrong answers
 
