@@ -462,10 +462,7 @@ fn a_leader_whose_id_has_moved_is_not_taken_to_need_the_present_quorum() {
 
 #[test]
 fn accept_loss_does_not_ask_for_the_flags_that_it_was_given() {
-    // Without its third founder, no shard is handed out.
-    let mut rig = Rig::new(3);
-    [0, 1].into_iter().for_each(|server| rig.start(server));
-    wait_until("it answers", || rig.admin(0).status().is_ok());
+    let rig = Rig::unfounded();
     let refusal = rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap_err();
     assert!(refusal.contains("no accepted loss waits") && !refusal.contains("--yes"), "{refusal}");
 }

@@ -84,6 +84,17 @@ impl Rig {
         rig
     }
 
+    /// Two founders of three, so no shard is handed out.
+    pub fn unfounded() -> Rig {
+        let mut rig = Rig::new(3);
+        (0..2).for_each(|server| rig.start(server));
+        // Until then every shard counts as stalled.
+        wait_until("both have vouched for the coordinator", || {
+            (0..2).all(|server| rig.admin(server).status().is_ok_and(|it| it.coordinator_reachable))
+        });
+        rig
+    }
+
     pub fn file(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

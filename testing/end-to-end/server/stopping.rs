@@ -329,9 +329,7 @@ fn a_drain_does_not_end_by_a_map_from_before_the_server_got_its_shards() {
 
 #[test]
 fn the_status_fails_while_shards_stay_unserved() {
-    let mut rig = Rig::new(3);
-    (0..2).for_each(|server| rig.start(server));
-    wait_until("one answers", || rig.admin(0).status().is_ok());
+    let rig = Rig::unfounded();
     assert_eq!(rig.command(&["status"]).output().unwrap().status.code(), Some(3));
     assert!(rig.cli(&["accept-loss", "--yes"]).unwrap_err().contains("not served"));
 }

@@ -99,8 +99,9 @@ fn a_cluster_whose_only_server_crashed_before_the_founding_is_founded_on_an_oper
     wait_until("it is up", || rig.admin(0).status().is_ok_and(|it| it.coordinator_reachable));
     rig.kill(0);
     (0..3).for_each(|server| rig.start(server));
-    wait_until("it says why it waits", || {
-        let trouble = rig.admin(0).status().ok().and_then(|it| it.coordinator_trouble);
+    wait_until("all have joined, and it says why it waits", || {
+        let status = rig.admin(0).status().ok().filter(|it| it.servers.len() == 3);
+        let trouble = status.and_then(|it| it.coordinator_trouble);
         trouble.is_some_and(|it| it.ends_with("old copy; server 0 has crashed or lost a disk"))
     });
     rig.cli(&["resume", "--yes"]).unwrap();
