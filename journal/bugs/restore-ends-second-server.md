@@ -21,7 +21,7 @@ S12: a crash in the game's code costs at most one server for that player. And do
 ## Elsewhere
 
 A player who was quarantined in the backup itself skipped the check, and took the same path.
-A player who was held already, for a step, kept that incident through the restore. So the next read ran the migration.
+A player who was held already, for a step, kept that incident through the restore. So the next read ran the migration, which a tester showed too.
 
 ## Fix
 
@@ -36,10 +36,10 @@ Never to migrate a quarantined player would have been simpler. But that would lo
 
 ## Tests
 
-The four in `sdk/host/tests/tally/restores.rs`. The first three fail without the fix, and the last shows that the command is kept.
+The first four in `sdk/host/tests/tally/restores.rs`. Three fail without the fix, and the fourth shows that the command is kept.
 `no_read_migrates_what_an_import_might_not_although_its_player_was_held_for_a_step`, in `crates/node/tests/behaviour/migrations.rs`, also failed first.
 
 ## Cost
 
-A field in a message between servers. For each quarantined player of an earlier version, the check and the import each ask its leader one or two more questions.
-A command that reaches such a player between the import's question and the import itself is listed as lost. A player who was held already cannot be read until its release, like any that is restored in quarantine.
+A field in a message between servers. For each quarantined player of an earlier version, the check and the import each read its present commands. The first way of doing that [lost some](refused-restore-loses-commands.md).
+A command that reaches such a player between that reading and the import itself is listed as lost. A player who was held already cannot be read until its release, like any that is restored in quarantine.

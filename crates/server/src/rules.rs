@@ -26,6 +26,8 @@ pub(crate) trait Rules: Send + Sync {
     fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String>;
     /// Migrates a state, unless it is of this version, and validates it.
     fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String>;
+    /// Migrates a command of an earlier version, only to see that this returns.
+    fn try_command(&self, from_version: u32, old: &CommandBytes);
     /// Applies a command to a state. Both are of this version.
     fn apply(&self, state: &mut [u8], command: &CommandBytes) -> Result<(), String>;
     fn events(&self) -> Option<EventsLayout>;
@@ -78,6 +80,10 @@ impl<G: Served> Rules for G {
             }
             Ordering::Greater => return Err(format!("it is of version {version} of the game")),
         })
+    }
+
+    fn try_command(&self, from_version: u32, old: &CommandBytes) {
+        std::hint::black_box(self.migrate_command(from_version, old));
     }
 
     fn apply(&self, bytes: &mut [u8], command: &CommandBytes) -> Result<(), String> {

@@ -216,7 +216,8 @@ impl Calls {
         self.call_for(culprit, Call::Migrate, || self.rules.migrate_fact(from_version, old))
     }
 
-    /// As at a login, a state of this version also passes if its `pending` commands mend it.
+    /// As at a login, a state of this version also passes if its `pending` commands mend it. Those of an
+    /// earlier version are migrated too. An empty state is a deleted player's.
     pub fn try_state(
         &self,
         session: SessionId,
@@ -224,14 +225,22 @@ impl Calls {
         state: &[u8],
         pending: &[PendingCommand],
     ) -> Result<(), String> {
-        if !(1..=MAX_STATE_BYTES).contains(&state.len()) {
+        if state.len() > MAX_STATE_BYTES || (state.is_empty() && pending.is_empty()) {
             return Err(format!("no state has {} bytes", state.len()));
         }
         let culprit = culprit_of_state(session, version, state);
         let judge = |state: &[u8]| {
             self.call_for(culprit, Call::Migrate, || self.rules.try_state(session, version, state))
         };
-        let verdict = judge(state);
+        let verdict = if state.is_empty() { Ok(()) } else { judge(state) };
+        if verdict.is_ok() && version < self.rules.version() {
+            return pending.iter().try_for_each(|command| {
+                self.call_for(culprit, Call::Migrate, || {
+                    self.rules.try_command(version, &command.hex);
+                    Ok(())
+                })
+            });
+        }
         if verdict.is_ok() || pending.is_empty() || version != self.rules.version() {
             return verdict;
         }

@@ -28,7 +28,7 @@ pub fn try_all(
                 && it.game_version.is_none_or(|version| version == world.version);
             // The import of a quarantined player runs none of the game's code but a migration.
             let is_old = it.game_version.unwrap_or(world.version) < status.identity.version;
-            !(it.deleted || (it.quarantined && !is_old) || is_of_this_game)
+            it.has_bytes() && (is_old || !it.quarantined) && !is_of_this_game
         });
         for player in &mut players {
             player.game_version.get_or_insert(world.version);

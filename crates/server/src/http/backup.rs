@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use surefoot_game::{Identity, Region, SessionId};
-use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::CommandLog;
 use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
@@ -69,7 +69,7 @@ pub async fn try_facts(
     Ok(Json(names.into_iter().zip(faults).filter_map(|(name, why)| Some((name, why?))).collect()))
 }
 
-/// Which of up to 4,096 exported players have states that this game cannot migrate or does not allow, and why.
+/// Which of up to 4,096 exported players have states or pending commands that this game cannot migrate or does not allow, and why.
 ///
 /// It changes nothing. A quarantined player of an earlier version is tried only if its import would migrate it.
 #[utoipa::path(post, path = "/v1/try-players", tag = "backup", request_body = Vec<Player>,
@@ -80,8 +80,8 @@ pub async fn try_players(
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(players.len())?;
     let spared = left_unmigrated(&hub, &players).await?;
-    let alive = players.into_iter().filter(|it| !it.deleted && !spared.contains(&it.session));
-    let states = alive.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state, it.commands)));
+    let due = players.into_iter().filter(|it| it.has_bytes() && !spared.contains(&it.session));
+    let states = due.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state, it.commands)));
     let faults = hub.translator.run_each(
         states.collect::<Answer<Vec<_>>>()?,
         |game, (id, version, state, commands)| {
@@ -96,35 +96,44 @@ pub async fn try_players(
 /// say why they are held, so it may be for a migration that crashes.
 pub(super) async fn left_unmigrated(hub: &Hub, players: &[Player]) -> Answer<BTreeSet<SessionId>> {
     let is_old = |it: &Player| it.game_version.is_some_and(|of| of < hub.cluster.game.version);
-    let held = Vec::from_iter(players.iter().filter(|it| it.quarantined && is_old(it)));
-    let mut spared = BTreeSet::from_iter(held.iter().map(|it| it.session));
-    let asked = Vec::from_iter(held.iter().map(|it| Request::Commands { session: it.session }));
-    for (player, outcome) in held.iter().zip(hub.ask_while_answered(&asked).await) {
-        let Some(Response::Commands(log, _)) = if_answered(outcome)? else { continue };
-        // A repeated import must not bring back a command that the first one's migration has lost.
-        let saved: CommandLog = player.commands.as_ref().map(Into::into).unwrap_or_default();
-        let is_lost = |key: &u128| log.lost.iter().any(|(lost, _)| lost == key);
-        if log.pending.is_empty() && !saved.pending.iter().any(|(key, _)| is_lost(key)) {
-            continue;
-        }
-        // If the present state cannot be migrated, its commands cannot either.
-        match hub.ask_one(Request::Read { session: player.session }).await {
-            Err(Failure::Unmigrated(_)) => {}
-            outcome => {
-                if_answered(outcome)?;
-                spared.remove(&player.session);
+    let held = players.iter().filter(|it| it.quarantined && is_old(it));
+    let mut held =
+        BTreeMap::from_iter(held.map(|it| ((hub.cluster.shard_of(it.session), it.session), it)));
+    let mut spared = BTreeSet::from_iter(held.values().map(|it| it.session));
+    // Only an export shows a player's commands without migrating it, which could lose them or crash.
+    while let Some((&(shard, first), _)) = held.first_key_value() {
+        let after = first.0.checked_sub(1).map(SessionId);
+        let last = match hub.ask_one(Request::Export { shard, after }).await {
+            Ok(Response::Players(page)) => {
+                for present in &page {
+                    let saved = held.get(&(shard, present.session));
+                    if saved.is_some_and(|it| needs_migration(it, present)) {
+                        spared.remove(&present.session);
+                    }
+                }
+                page.last().map_or(SessionId(u64::MAX), |it| it.session)
             }
-        }
+            // It may have commands pending.
+            Err(Failure::Unreadable(session)) => {
+                spared.remove(&session);
+                session
+            }
+            Ok(other) => return Err(Refusal::unexpected(&other)),
+            Err(failure) => return Err(failure.into()),
+        };
+        held.retain(|key, _| *key > (shard, last.max(first)));
     }
     Ok(spared)
 }
 
-/// A failure that is the player's own is left for its import to report.
-fn if_answered(outcome: Result<Response, Failure>) -> Answer<Option<Response>> {
-    match outcome {
-        Err(failure @ (Failure::NotLeader | Failure::Busy)) => Err(failure.into()),
-        outcome => Ok(outcome.ok()),
-    }
+/// Whether commands are at stake if the `saved` player replaces the `present` one unmigrated.
+fn needs_migration(saved: &Player, present: &admin::Player) -> bool {
+    let Some(log) = &present.commands else { return false };
+    // A repeated import must not bring back a command that the first one's migration has lost.
+    let lost = BTreeSet::from_iter(log.lost.iter().map(|(key, _)| *key));
+    let backup: CommandLog = saved.commands.as_ref().map(Into::into).unwrap_or_default();
+    present.earlier_version != saved.game_version
+        && (!log.pending.is_empty() || backup.pending.iter().any(|(key, _)| lost.contains(key)))
 }
 
 /// Put up to 4,096 exported facts back: all of them, or none.

@@ -1,5 +1,7 @@
 //! Restores of an earlier version's backup, whose states the migration has never met.
 
+use surefoot::server::api::Player;
+
 use crate::studio::wait_until;
 use crate::world::{Build, FAR, Fault, NARROW, PLAYER, World};
 
@@ -74,4 +76,33 @@ fn a_player_who_is_restored_in_quarantine_keeps_its_pending_command() {
     let player = world.admin.player(PLAYER).unwrap().unwrap();
     assert!(player.quarantined);
     assert_eq!(player.commands.unwrap().pending.len(), 1);
+}
+
+#[test]
+fn the_check_loses_no_command_that_the_present_version_would_drop() {
+    let world = World::new();
+    world.walk(1);
+    let saved = world.admin.player(PLAYER).unwrap().unwrap();
+    world.send(1, Fault::None);
+    world.patch(&world.build("-DVERSION=2 -DDROPS_COMMANDS"), &[], 0);
+    let saved = Player { quarantined: true, game_version: Some(1), ..saved };
+    assert!(world.admin.try_players(&[saved]).unwrap().is_empty());
+    world.patch(&world.build("-DVERSION=3"), &[], 0);
+    let player = world.admin.player(PLAYER).unwrap().unwrap();
+    assert_eq!(player.commands.unwrap().pending.len(), 1);
+}
+
+#[test]
+fn the_check_tries_the_commands_that_a_backup_has_pending() {
+    let mut world = World::new();
+    // The migration of commands crashes on this one.
+    world.send(13, Fault::None);
+    world.cli(&world.first, "backup all.jsonl", 0);
+    assert!(world.visit(&world.first));
+    let next = world.build("-DVERSION=2 -DDROPS_COMMANDS");
+    world.patch(&next, &[], 0);
+    assert!(world.visit(&next));
+    lose_a_server_to_the_check(&mut world, &next);
+    world.cli(&next, "restore all.jsonl --quarantine", 0);
+    assert_is_held_with_no_second_crash(&mut world);
 }

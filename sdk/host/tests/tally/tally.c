@@ -84,7 +84,10 @@ static const char *migrate(const void *world, uint32_t from, uint64_t session, c
 }
 
 #ifdef DROPS_COMMANDS
-static bool migrate_command(const void *world, uint32_t from, const void *old, void *command) { return false; }
+static bool migrate_command(const void *world, uint32_t from, const void *old, void *command) {
+    assert(((const Command *)old)->dx != 13);
+    return false;
+}
 #endif
 
 static const char *validate(const void *world, const void *state) {
