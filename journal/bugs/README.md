@@ -409,6 +409,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`view-keeps-later-patch`](view-keeps-later-patch.md) | Mended |
 | [`view-keeps-undone-rule`](view-keeps-undone-rule.md) | Mended |
 | [`refusal-bars-repair`](refusal-bars-repair.md) | Mended |
+| [`refused-restore-loses-commands`](refused-restore-loses-commands.md) | Mended |
+| [`restore-skips-commands`](restore-skips-commands.md) | Mended |
 
 ## Found before `9f52cbd2`
 
