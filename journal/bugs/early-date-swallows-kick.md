@@ -30,7 +30,7 @@ By reading, a hypervisor's pause of one server does the same, with no cut and no
 
 ## Fix
 
-A kick that is taken for a late copy now fails, with 503, and its key is not logged. So no date can make a kick that did nothing pass for done. The route's own guard is deleted.
+A kick that is taken for a late copy now fails, with 503, and its key is not logged. So no date can make a kick that did nothing pass for done. Deleting the route's own guard [was a mistake](kick-misses-stepped-token.md).
 
 To let a kick with the backend's key always act was considered. It would have left kicks without a key as they were.
 

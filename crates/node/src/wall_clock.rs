@@ -229,12 +229,24 @@ impl WallClock {
         }
     }
 
+    /// This worker's firm date, or a later one that most of those heard have. Readings are up to a
+    /// round old, so a small lead is none, or each would hold up the others' slew.
+    fn shared_firm(&self) -> Option<u64> {
+        let ours = self.agreed.filter(|_| self.is_firm)?;
+        let mut dates = Vec::from_iter(self.their_firm().chain([ours]));
+        dates.sort_unstable();
+        let theirs = dates[(dates.len() - 1) / 2];
+        Some(if theirs > ours + MOST_WANDER_MS { theirs } else { ours })
+    }
+
+    fn their_firm(&self) -> impl Iterator<Item = u64> {
+        self.readings.values().filter_map(|it| Some(self.offset_of(it, it.clocks.firm?)))
+    }
+
     /// What most members last agreed on, as this worker or a peer remembers it. Two memories differ
     /// if a hypervisor has paused one machine, and then the later is right.
     fn latest_firm(&self) -> Option<u64> {
-        let theirs =
-            self.readings.values().filter_map(|it| Some(self.offset_of(it, it.clocks.firm?)));
-        theirs.chain(self.agreed.filter(|_| self.is_firm)).max()
+        self.their_firm().chain(self.agreed.filter(|_| self.is_firm)).max()
     }
 
     /// The date that stood before all servers stopped, if every member's clock bears it out by being
@@ -253,7 +265,7 @@ impl WallClock {
 
     /// A small fall is followed by a millisecond a vote, so that no later token seems the older.
     fn slew(&self, median: u64) -> u64 {
-        match self.agreed.filter(|_| self.is_firm).or_else(|| self.latest_firm()) {
+        match self.shared_firm().or_else(|| self.latest_firm()) {
             Some(it) if (1..=SKEW_MS).contains(&it.saturating_sub(median)) => it - SLEW_MS,
             _ => median,
         }
@@ -299,6 +311,11 @@ impl WallClock {
     pub fn is_far_ahead(&self, now: Time, bar_unix_ms: u64) -> bool {
         self.unix_ms(now).is_some_and(|date| bar_unix_ms > date.saturating_add(2 * SKEW_MS))
     }
+}
+
+/// Whether another server's date is further ahead than clocks may differ. None is beyond the calendar.
+pub(crate) fn trails(today: u64, theirs: u64) -> bool {
+    theirs >= unissued_at(today) && is_in_calendar(Time(0), theirs)
 }
 
 fn is_in_calendar(now: Time, offset: u64) -> bool {

@@ -14,7 +14,7 @@ use super::serving::Serving;
 use crate::admin::{Failure, Request};
 use crate::incident::{Call, Incident};
 use crate::state::entry::Change;
-use crate::wall_clock::unissued_at;
+use crate::wall_clock::{trails, unissued_at};
 
 /// A bar lies ahead if most clocks were fast then or are slow now, and lowering it frees the tokens
 /// in between. So a new kick lowers only one that is too far ahead to be waited out.
@@ -28,6 +28,10 @@ pub(super) fn kick<G: Game>(
     asked_unix_ms: u64,
 ) -> Result<(), Failure> {
     let today = today(serving)?;
+    // Most clocks have just been set forward, and a bar by this date would miss the latest tokens.
+    if trails(today, asked_unix_ms) {
+        return Err(Failure::Busy);
+    }
     // A bar can also seem recent because the clocks have been set back since.
     let is_late = today >= unissued_at(asked_unix_ms);
     let since_asked = unissued_at(asked_unix_ms)..=unissued_at(today);

@@ -164,6 +164,25 @@ fn a_token_from_after_a_kicks_answer_is_good_even_by_a_slow_clock() {
 }
 
 #[test]
+fn a_kick_bars_a_token_from_servers_whose_clocks_have_just_been_set_forward() {
+    let mut rig = Rig::new(3);
+    let clock = [0, 1].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();
+    rig.start(2);
+    let admin = rig.admin(2);
+    wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    let session = (1..).map(SessionId).find(|it| rig.owner(*it) == 2).unwrap();
+    std::fs::write(clock, "+1h").unwrap();
+    let (ahead, soon) = (rig.admin(0), WorldTime::from_unix_ms(unix_ms() + 600_000));
+    wait_until("the date has moved", || ahead.world_time().is_ok_and(|it| it > soon));
+    let token = token(&ahead, session);
+    wait_until("she is kicked", || admin.kick(session).is_ok());
+    let player = Player::knocking(token);
+    let is_refused = || player.seen().status == Status::Refused(Refusal::Superseded);
+    wait_until("she is answered", || is_refused() || player.seen().logins > 0);
+    assert!(is_refused());
+}
+
+#[test]
 fn a_kick_that_has_waited_at_a_frozen_server_spares_a_player_who_has_come_back() {
     let rig = Rig::started(3);
     let owner = rig.owner(ALICE);

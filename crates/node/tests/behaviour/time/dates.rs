@@ -1,11 +1,12 @@
 //! One clock that is wrong or steps, at the moments when it is hardest to outvote.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_client::{Ending, Refusal, Status};
 use surefoot_game::{Era, SessionId};
-use surefoot_node::admin::{Act, Request, Response};
+use surefoot_node::admin::{Act, Failure, Request, Response};
 
 use super::{alone, log_in_dated, set_wall_clocks};
 use crate::cluster::{Cluster, SERVERS, ports};
@@ -134,7 +135,7 @@ fn a_late_copy_of_a_kick_spares_a_player_who_has_come_back() {
     cluster.run(200);
     let today = cluster.unix_ms();
     assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
-    assert!(matches!(answer(&mut cluster, late), Response::Failed(_)));
+    assert_eq!(answer(&mut cluster, late), Response::Failed(Failure::Overtaken));
     cluster.run(10);
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
     kick(&mut cluster);
@@ -153,10 +154,22 @@ fn a_kick_from_a_server_whose_date_trails_is_not_confirmed_until_a_repeat_has_ac
         key: 1,
         act: Act::Kick { asked_unix_ms },
     };
-    assert!(matches!(answer(&mut cluster, dated(today - 3_600)), Response::Failed(_)));
+    assert_eq!(answer(&mut cluster, dated(today - 3_600)), Response::Failed(Failure::Overtaken));
     let repeat = dated(cluster.unix_ms());
     assert_eq!(answer(&mut cluster, repeat), Response::Done);
     assert_eq!(log_in_dated(&mut cluster, today), BARRED);
+}
+
+#[test]
+fn a_kick_waits_for_a_leader_whose_date_trails_that_of_its_server() {
+    let mut cluster = alone();
+    let issued = cluster.unix_ms() + MINUTE_MS;
+    let kick = || Request::Kick { session: SessionId(0), asked_unix_ms: issued };
+    assert_eq!(answer(&mut cluster, kick()), Response::Failed(Failure::Busy));
+    (0..SERVERS).for_each(|server| step_clock(&mut cluster, server, MINUTE_MS as i64));
+    cluster.run(100);
+    assert_eq!(answer(&mut cluster, kick()), Response::Done);
+    assert_eq!(log_in_dated(&mut cluster, issued), BARRED);
 }
 
 fn spread_of_dates_ms<const N: usize>(cluster: &Cluster<N>) -> u64 {
@@ -178,6 +191,25 @@ fn four_servers_have_one_date_after_a_cut_though_two_clocks_are_a_little_fast() 
     assert!(spread_of_dates_ms(&cluster) > 400, "the others' median has not moved");
     cluster.run(200);
     assert!(spread_of_dates_ms(&cluster) < 30);
+}
+
+#[test]
+fn two_servers_of_five_take_the_others_date_after_a_cut_in_which_that_rose() {
+    let mut cluster = Cluster::<5>::new(Default::default());
+    cluster.players.clear();
+    set_clocks(&mut cluster, [0, 0, 0, 500, 500]);
+    cluster.run(200);
+    let is_aside = |at: SocketAddr| (0..2).any(|server| at.ip() == ports(server).peers.ip());
+    for _ in 0..300 {
+        cluster.to_peers.retain(|it| is_aside(it.from) == is_aside(it.to));
+        cluster.run(1);
+    }
+    assert!(spread_of_dates_ms(&cluster) > 400, "the others' median has not moved");
+    for _ in 0..40 {
+        cluster.run(200);
+        assert!(spread_of_dates_ms(&cluster) <= 60);
+    }
+    assert_no_date_is_wrong(&cluster);
 }
 
 #[test]
@@ -270,7 +302,7 @@ fn two_servers_that_start_alone_and_disagree_begin_no_era_until_a_third_decides(
 
 const TIE: [u64; 4] = [DAY_MS, 0, DAY_MS, 0];
 
-fn set_clocks(cluster: &mut Cluster<4>, errors: [u64; 4]) {
+fn set_clocks<const N: usize>(cluster: &mut Cluster<N>, errors: [u64; N]) {
     let (now, date) = (cluster.now, cluster.unix_ms());
     let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
     workers.zip(errors).for_each(|(it, error)| it.set_wall_clock(now, date + error));
