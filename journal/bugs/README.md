@@ -411,6 +411,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`refusal-bars-repair`](refusal-bars-repair.md) | Mended |
 | [`refused-restore-loses-commands`](refused-restore-loses-commands.md) | Mended |
 | [`restore-skips-commands`](restore-skips-commands.md) | Mended |
+| [`kick-misses-stepped-token`](kick-misses-stepped-token.md) | Mended |
+| [`returning-zone-has-other-date`](returning-zone-has-other-date.md) | Mended |
 
 ## Found before `9f52cbd2`
 
