@@ -20,7 +20,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`, in which the second se
 
 ## Elsewhere
 
-By reading, the request's receipt is put back too, and `receipts::find` prefers it to a refusal's. So a repeat with the same `Idempotency-Key` can get 412 first, and 200 afterwards. A server that has borrowed the change does the same as one that has read it. So does the writer, if the store [goes back twice](refusal-bars-repair.md#cost).
+By reading, the request's receipt is put back too, and `receipts::find` prefers it to a refusal's. So a repeat with the same `Idempotency-Key` can get 412 first, and 200 afterwards. A server that has borrowed the change does the same as one that has read it. So does the writer, if the store [goes back twice](writer-makes-half-a-change.md).
 
 ## Why it is open
 

@@ -32,4 +32,4 @@ A renewal, an acceptance with no edits and a change that got 503 are mended with
 
 ## Cost
 
-By reading, a cut-off writer can now bring back half of its refused change, as [a reader can](reader-makes-half-a-change.md). The store must go back, take a rival change, and go back again to before that. Half of a refused change is milder than a lost one.
+A cut-off writer can now bring back [half of its refused change](writer-makes-half-a-change.md). The store must go back, take a rival change, and go back again to before that. Half of a refused change is milder than a lost one.
