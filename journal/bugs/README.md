@@ -122,6 +122,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`unknown-after-restarts`](unknown-after-restarts.md) | Mended |
 | [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
 | [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Open |
+| [`writer-makes-half-a-change`](writer-makes-half-a-change.md) | Open |
 
 ### Tools that mislead
 
