@@ -115,7 +115,7 @@ impl Game for Brittle {
         } else if is_sprung(input, WORKS_1_MS) {
             work(1);
         } else if is_sprung(input, WORKS_15_MS) {
-            work(15);
+            run_for(15);
         } else if is_sprung(input, ENDS_SILENTLY) {
             // As with `_exit`, there is no signal, and no handler runs.
             _ = Command::new("/bin/false").exec();

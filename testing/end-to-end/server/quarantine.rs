@@ -167,6 +167,7 @@ fn a_loop_costs_one_server_even_if_its_successor_meets_it_before_any_report() {
     wait_until("the first server is back or gone", || {
         rig.admin(first).status().is_ok() || rig.ended().contains(&first)
     });
+    wait_until("a server has ended", || !rig.ended().is_empty());
     sleep(Duration::from_millis(500));
     assert_eq!(rig.ended().len(), 1);
 }
