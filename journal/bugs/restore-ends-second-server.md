@@ -30,7 +30,7 @@ An import says whether the leader may migrate it (`may_migrate`). The server tha
 - The state has a crash report from the check.
 - The player comes in quarantine, and no command needs the migration (`left_unmigrated`, in crates/server/src/http/backup.rs). If one does, the check tries that player like any other, but its failure needs no flag.
 
-If such an import replaces the state of a player who is held already, the incident becomes one of the migration (`follow_import`, in crates/node/src/serve/quarantine.rs).
+Such an import [holds its player at once](large-restore-ends-servers.md) for the migration, even one who was held for something else (`follow_import`, in crates/node/src/serve/quarantine.rs).
 
 Never to migrate a quarantined player would have been simpler. But that would lose the command that an operator sends to mend such a player, although its migration is sound.
 

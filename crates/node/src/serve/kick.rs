@@ -72,10 +72,7 @@ pub(super) fn restore<G: Game>(
         }
     }
     if is_quarantined && !serving.replica.sessions.quarantine.holds(id) {
-        let incident = Incident::refusal(
-            id,
-            "it was in quarantine when the backup was taken, or its restore found it unfit",
-        );
+        let incident = Incident::refusal(id, quarantine::RESTORED);
         quarantine::quarantine(serving, Incident { call, ..incident });
     }
     Ok(())

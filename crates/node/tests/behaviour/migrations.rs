@@ -4,9 +4,10 @@ use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Failure, Player, Request, Response};
 use surefoot_node::incident::{Call, Incident, ReportNumber};
+use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS};
+use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS, MIGRATION_PANICS_ON};
 use crate::damage::answer;
 use crate::offline::read;
 use crate::patches::{command, export, migrated, patch};
@@ -137,6 +138,25 @@ fn no_read_migrates_what_an_import_might_not_although_its_player_was_held_for_a_
     assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
     let read = answer(&mut cluster, Request::Read { session: OFFLINE });
     assert_eq!(read, Response::Failed(Failure::Unmigrated(OFFLINE)));
+}
+
+#[test]
+fn the_row_of_an_import_that_might_not_be_migrated_is_written_without_a_migration() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1, 3);
+    let backup = Player { earlier_version: Some(1), ..read(&mut cluster, OFFLINE) };
+    patch(&mut cluster, 2);
+    command(&mut cluster, 2, 7);
+    let mut import = begin_restore(&mut cluster, backup);
+    if let Request::Import { may_migrate, .. } = &mut import {
+        *may_migrate = false;
+    }
+    MIGRATION_PANICS_ON.set(Some(OFFLINE));
+    assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
+    (0..4).for_each(|_| cluster.run(250));
+    let held = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });
+    let Response::Incidents(held) = held else { panic!("{held:?}") };
+    assert!(matches!(&held[..], [it] if it.message.contains("backup")), "{held:?}");
 }
 
 #[test]
