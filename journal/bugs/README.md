@@ -414,6 +414,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restore-skips-commands`](restore-skips-commands.md) | Mended |
 | [`kick-misses-stepped-token`](kick-misses-stepped-token.md) | Mended |
 | [`returning-zone-has-other-date`](returning-zone-has-other-date.md) | Mended |
+| [`large-restore-ends-servers`](large-restore-ends-servers.md) | Mended |
 
 ## Found before `9f52cbd2`
 
