@@ -23,4 +23,6 @@ Imports are [safe already](late-import.md). While either server has no agreed da
 
 ## What is left
 
+The project's own client is in [`client-repeat-undoes-fact`](client-repeat-undoes-fact.md) and [`release-sends-no-key`](release-sends-no-key.md).
+
 A backend's own command that a balancer holds back until its key is forgotten is applied again, as the guide says. A release with `accept_loss` gives steps up before its key is looked at, if their replay has ended a server.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod figures;
+mod late_copies;
 mod views;
 mod world;
 
@@ -14,7 +15,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder, Response};
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,8 +36,14 @@ const PATIENT: Duration = Duration::from_secs(15);
 const WHOLE_STORE: Duration = Duration::from_secs(600);
 const NAMES_NO_ORIGIN: &str = "the server's answer lacks the header `surefoot-cluster`: if it runs an earlier release, use that release's command";
 
+/// Makes one try, at the server with this URL.
+type Sender = fn(&AdminClient, &str, RequestBuilder) -> Result<Response, AdminError>;
+
 /// Talks to whichever of its servers answers. Every call is safe to repeat, so each moves on to
 /// the next server if one fails. Clones share their connections.
+///
+/// A try that got no answer does nothing once its call has succeeded. For that, a release, a drain, a
+/// retirement and an operator's word on a loss wait up to 12 s before they move on or fail.
 #[derive(Clone)]
 pub struct AdminClient {
     http: Client,
@@ -233,9 +240,14 @@ impl AdminClient {
 
     /// Ends a player's connection, and bars the tokens that it has used.
     pub fn kick(&self, session: SessionId) -> Result<(), AdminError> {
-        let (path, key) =
-            (format!("/v1/players/{session}/kick"), hex::encode(crate::random::<16>()));
-        self.send(Method::POST, &path, |it| it.header("idempotency-key", &key)).map(drop)
+        self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
+    }
+
+    /// Kicks a player, unless a kick with this key has done so. Use it if you repeat a call that has failed.
+    pub fn kick_once(&self, session: SessionId, key: &str) -> Result<(), AdminError> {
+        let path = format!("/v1/players/{session}/kick");
+        let finish = |it: RequestBuilder| it.headers(late_copies::key_of(key.as_bytes()));
+        self.send(Method::POST, &path, finish).map(drop)
     }
 
     /// Deletes a player, unless a deletion with this key has done so already.
@@ -307,7 +319,8 @@ impl AdminClient {
     ///
     /// Only one server is asked, since a release that has ended it would end the next one too.
     pub fn release(&self, session: SessionId, how: Release) -> Result<(), AdminError> {
-        self.post_to_one(&format!("/v1/players/{session}/release"), |it| it.query(&how)).map(drop)
+        let path = format!("/v1/players/{session}/release");
+        self.post_to_one(&path, |it| it.query(&how), Self::send_expiring).map(drop)
     }
 
     /// For a request that may end the server which gets it.
@@ -315,22 +328,26 @@ impl AdminClient {
         &self,
         path: &str,
         finish: impl FnOnce(RequestBuilder) -> RequestBuilder,
+        send: Sender,
     ) -> Result<Response, AdminError> {
         // This finds a server that answers.
         self.status()?;
-        let url = format!("{}{path}", self.urls[self.preferred.load(Relaxed)]);
-        let request = finish(self.http.post(url).bearer_auth(self.token.reveal()));
-        accepted(request.timeout(self.command_patience).send()?)
+        let url = &self.urls[self.preferred.load(Relaxed)];
+        let request = self.http.post(format!("{url}{path}")).headers(late_copies::new_key());
+        let request = finish(request.bearer_auth(self.token.reveal()));
+        send(self, url, request.timeout(self.command_patience))
     }
 
     /// Tells a server to hand its shards over. Returns at once.
     pub fn drain(&self, server: ServerId) -> Result<(), AdminError> {
-        self.send(Method::POST, &format!("/v1/servers/{}/drain", server.0), |it| it).map(drop)
+        let path = format!("/v1/servers/{}/drain", server.0);
+        self.try_each_server(Method::POST, &path, |it| it, Self::send_expiring, Ok).map(drop)
     }
 
     /// Retires a server that is gone for good.
     pub fn retire(&self, server: ServerId) -> Result<(), AdminError> {
-        self.send(Method::POST, &format!("/v1/servers/{}/retire", server.0), |it| it).map(drop)
+        let path = format!("/v1/servers/{}/retire", server.0);
+        self.try_each_server(Method::POST, &path, |it| it, Self::send_expiring, Ok).map(drop)
     }
 
     /// What accepting the loss of each stalled shard would keep. It changes nothing.
@@ -400,7 +417,8 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
-        self.call(Method::POST, path, |it| it.json(body).timeout(2 * PATIENT))
+        let finish = |it: RequestBuilder| it.json(body).timeout(2 * PATIENT);
+        self.try_each_server(Method::POST, path, finish, Self::send_expiring, Response::json)
     }
 
     fn post_in_bulk<T: DeserializeOwned>(
@@ -424,7 +442,7 @@ impl AdminClient {
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, AdminError> {
-        self.try_each_server(method, path, finish, Response::json)
+        self.try_each_server(method, path, finish, Self::send_plain, Response::json)
     }
 
     fn send(
@@ -433,7 +451,11 @@ impl AdminClient {
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, AdminError> {
-        self.try_each_server(method, path, finish, Ok)
+        self.try_each_server(method, path, finish, Self::send_plain, Ok)
+    }
+
+    fn send_plain(&self, _url: &str, request: RequestBuilder) -> Result<Response, AdminError> {
+        accepted(request.send()?)
     }
 
     /// For a server whose answer lacked what another may reach. Calls turn to the next one only once
@@ -457,16 +479,18 @@ impl AdminClient {
         method: Method,
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
+        send: Sender,
         read: fn(Response) -> reqwest::Result<T>,
     ) -> Result<T, AdminError> {
+        let key = if method.is_safe() { HeaderMap::new() } else { late_copies::new_key() };
         let first = self.preferred.load(Relaxed);
         let mut last_error = None;
         for index in (first..self.urls.len()).chain(0..first) {
             let request = self.http.request(method.clone(), format!("{}{path}", self.urls[index]));
             let origin = self.origin.as_ref().and_then(|it| it.get());
             let request = request.headers(origin.map(|it| it.headers()).unwrap_or_default());
-            let sent = finish(request.bearer_auth(self.token.reveal())).send();
-            match sent.map_err(AdminError::from).and_then(accepted) {
+            let request = finish(request.headers(key.clone()).bearer_auth(self.token.reveal()));
+            match send(self, &self.urls[index], request) {
                 Ok(response) => {
                     if let Some(kept) = &self.origin {
                         let unnamed = || {

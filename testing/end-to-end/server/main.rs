@@ -20,6 +20,7 @@ mod etcd_cluster;
 mod feeds;
 mod figures;
 mod going_back;
+mod late_words;
 mod lifecycle;
 mod merges;
 mod mistakes;

@@ -24,14 +24,14 @@ use crate::wait_until;
 
 const ALICE: SessionId = SessionId(1);
 
-fn buggy(servers: u16) -> Rig {
+pub fn buggy(servers: u16) -> Rig {
     let mut rig = Rig::new(servers);
     rig.program = env!("CARGO_BIN_EXE_surefoot-buggy");
     rig.start_all();
     rig
 }
 
-fn the_incident(admin: &AdminClient, player: &Player) -> Incident {
+pub fn the_incident(admin: &AdminClient, player: &Player) -> Incident {
     wait_until("it is told", || player.seen().status == Status::Ended(Ending::Quarantined));
     let [incident] = admin.quarantine().unwrap().try_into().unwrap();
     incident

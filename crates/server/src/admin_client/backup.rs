@@ -17,12 +17,12 @@ impl AdminClient {
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.
     pub fn try_facts(&self, facts: &[&Fact]) -> Result<BTreeMap<String, String>, AdminError> {
         // Each fact on which the game crashes ends a server.
-        Ok(self.post_to_one("/v1/try-facts", |it| it.json(facts))?.json()?)
+        Ok(self.post_to_one("/v1/try-facts", |it| it.json(facts), Self::send_plain)?.json()?)
     }
 
     /// The same for the states of exported players, by their IDs.
     pub fn try_players(&self, players: &[Player]) -> Result<BTreeMap<String, String>, AdminError> {
-        Ok(self.post_to_one("/v1/try-players", |it| it.json(players))?.json()?)
+        Ok(self.post_to_one("/v1/try-players", |it| it.json(players), Self::send_plain)?.json()?)
     }
 
     /// Puts up to 4,096 exported facts back, all together.

@@ -9,7 +9,6 @@ use surefoot_game::WorldTime;
 use super::{AdminClient, AdminError, QUICK};
 use crate::api::{BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Events, EventsRequest};
 use crate::api::{Fact, FactChanges, FactRequest, Now};
-use crate::facts::receipts;
 
 /// A live server answers within this after the wait. While a reader waits for a dead one, shards drop events.
 const EVENTS_WITHIN: Duration = Duration::from_secs(4);
@@ -37,20 +36,14 @@ impl AdminClient {
                 (name, None) => body.delete.push(name),
             }
         }
-        // A repeat at the next server would otherwise be refused for the first try's own effect.
-        let is_conditional = body.put.values().any(|it| it.if_revision.is_some());
-        let key = is_conditional.then(|| hex::encode(crate::random::<16>()));
-        let finish = |request: RequestBuilder| {
-            let request = key.iter().fold(request, |it, key| it.header(receipts::KEY, key));
-            request.json(&body).timeout(self.command_patience)
-        };
+        let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
         self.call(Method::POST, "/v1/facts", finish)
     }
 
     /// Goes on with the store's facts, even if it has lost confirmed changes of them.
     pub fn accept_loss_of_facts(&self) -> Result<(), AdminError> {
         let body = FactChanges { accept_loss: true, ..FactChanges::default() };
-        self.post::<Vec<Fact>>("/v1/facts", &body).map(drop)
+        self.give_word::<Vec<Fact>>("/v1/facts", &body).map(drop)
     }
 
     /// Every fact, in order of name, as they all were at one moment.

@@ -11,8 +11,6 @@ use surefoot_store::facts::Mirror;
 use super::Edit;
 use crate::http::problem::{Answer, Refusal};
 
-/// The header that has a request's key.
-pub const KEY: &str = "idempotency-key";
 /// It sorts before every fact's name. A repeat deletes this name alone, since only a commit shows
 /// that what its server has read is durable.
 pub const PREFIX: &str = "\u{1}";

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use surefoot_game::{Identity, Region, SessionId};
 use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::CommandLog;
@@ -12,12 +12,12 @@ use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
 use surefoot_wire::ShardId;
 
-use super::facts::edits;
+use super::facts::{Key, edits, receipt};
 use super::players::{ask, check_bulk, version_of};
 use super::store_loss::with_store;
 use super::{Answer, Refusal, Shared};
 use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
-use crate::facts::{self, shown, witnesses};
+use crate::facts::{self, Edit, shown, witnesses};
 use crate::hub::Hub;
 
 /// Every fact, as they all were at one moment.
@@ -137,19 +137,20 @@ fn needs_migration(saved: &Player, present: &admin::Player) -> bool {
 }
 
 /// Put up to 4,096 exported facts back: all of them, or none.
-#[utoipa::path(post, path = "/v1/import-facts", tag = "backup", params(FactsImport),
+#[utoipa::path(post, path = "/v1/import-facts", tag = "backup", params(FactsImport, Key),
     request_body = Vec<Fact>,
     responses((status = 204), (status = 409, description = "Too many facts would be in one place")))]
 pub async fn import_facts(
     State(hub): Shared,
     Query(FactsImport { may_crowd }): Query<FactsImport>,
+    headers: HeaderMap,
     Json(facts): Json<Vec<Fact>>,
 ) -> Answer<StatusCode> {
     check_bulk(facts.len())?;
     let asked = facts.iter().map(|it| (it.name.clone(), Some(it.into()))).collect();
-    let mut edits = edits(&hub, asked).await?;
-    edits.iter_mut().for_each(|it| it.may_crowd = may_crowd);
-    facts::change(&hub, edits).await.map(|_| StatusCode::NO_CONTENT)
+    let mut all = receipt(&headers, &(may_crowd, &facts));
+    all.extend(edits(&hub, asked).await?.into_iter().map(|it| Edit { may_crowd, ..it }));
+    facts::change(&hub, all).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// The identities that the game had before patches, in the form of the status's `identity`.

@@ -12,7 +12,7 @@ use surefoot_store::facts::Value;
 use utoipa::IntoParams;
 
 use super::players::check_bulk;
-use super::{Answer, Refusal, Shared};
+use super::{Answer, Refusal, Shared, keys};
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
 use crate::facts::seen::{self, Seen};
 use crate::facts::{self, Edit, receipts, shown};
@@ -23,7 +23,7 @@ const MAX_NAME_BYTES: usize = 128;
 
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
-struct Key(
+pub(super) struct Key(
     /// For an hour, a repeat of this request with this key gets the first answer, and changes nothing.
     #[expect(dead_code, reason = "it only describes the header")]
     Option<String>,
@@ -150,8 +150,8 @@ pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>>
 }
 
 /// The edits with which a request begins: its receipt, if it has a key.
-fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
-    Vec::from_iter(headers.get(receipts::KEY).map(|key| receipts::receipt(key.as_bytes(), asked)))
+pub(super) fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
+    Vec::from_iter(headers.get(keys::KEY).map(|key| receipts::receipt(key.as_bytes(), asked)))
 }
 
 fn check_game(hub: &Hub) -> Answer<()> {

@@ -1,12 +1,19 @@
 //! Keeping a late copy of a backend's request from acting a second time.
 
+use axum::extract::{self, State};
 use axum::http::HeaderMap;
-use surefoot_game::SessionId;
+use surefoot_game::{SessionId, WorldTime};
 use surefoot_node::admin::{Act, Request};
 
+use super::Shared;
 use super::problem::{Answer, Refusal};
 use crate::hub::Hub;
 use crate::random;
+
+/// The header that has a request's key.
+pub const KEY: &str = "idempotency-key";
+/// The header that has the last world time at which a server may take the request.
+pub const NOT_AFTER: &str = "surefoot-not-after";
 
 #[derive(utoipa::IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
@@ -19,7 +26,7 @@ pub struct ActKey(
 /// Without a key from the backend, only this server's own repeats are known as such.
 pub fn once(session: SessionId, act: Act, headers: &HeaderMap) -> Answer<Request> {
     let drawn: [u8; 16] = random();
-    let given = headers.get("idempotency-key").map_or(&drawn[..], |it| it.as_bytes());
+    let given = headers.get(KEY).map_or(&drawn[..], |it| it.as_bytes());
     if given.is_empty() {
         return Err(Refusal::bad_request("`Idempotency-Key` must not be empty"));
     }
@@ -30,6 +37,21 @@ pub fn once(session: SessionId, act: Act, headers: &HeaderMap) -> Answer<Request
     let hash = blake3::hash(&[&session.0.to_le_bytes()[..], &[kind], given].concat());
     let key = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
     Ok(Request::Once { session, key, act })
+}
+
+/// It must run after the body has been read, since that may be the part that was held up.
+pub async fn refuse_if_expired(
+    State(hub): Shared,
+    request: extract::Request,
+) -> Answer<extract::Request> {
+    let Some(text) = request.headers().get(NOT_AFTER) else { return Ok(request) };
+    let not_after = text.to_str().ok().and_then(|it| it.parse().ok()).map(WorldTime);
+    let not_after = not_after
+        .ok_or_else(|| Refusal::bad_request("`Surefoot-Not-After` must be a world time"))?;
+    if WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?) > not_after {
+        return Err(Refusal::unavailable("the request has been too long on its way"));
+    }
+    Ok(request)
 }
 
 /// The backend may have given up on this copy long ago, and have been answered by another server.

@@ -12,7 +12,7 @@ mod facts;
 mod feed;
 mod figures;
 mod frame;
-mod keys;
+pub mod keys;
 mod loss;
 mod metrics;
 pub mod patch;
@@ -33,7 +33,9 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::{HeaderMap, Method, StatusCode};
-use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
+use axum::middleware::{
+    Next, from_fn_with_state, map_request, map_request_with_state, map_response,
+};
 use axum::response::Response;
 use axum::routing::{get, post};
 use futures::StreamExt;
@@ -234,10 +236,15 @@ pub fn identity(config: &Config) -> Result<Option<Arc<Identity>>> {
 }
 
 pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
+    let refuse_if_expired = map_request_with_state(hub.clone(), keys::refuse_if_expired);
     let batches = batch_routes()
+        .route_layer(refuse_if_expired.clone())
         .route_layer(map_request(decode_json))
         .route_layer(from_fn_with_state(hub.clone(), yield_to_workers));
-    let guarded = guarded_routes().route_layer(map_request(decode_json)).merge(batches);
+    let guarded = guarded_routes()
+        .route_layer(refuse_if_expired)
+        .route_layer(map_request(decode_json))
+        .merge(batches);
     let guarded = declared::refusing_the_rest(guarded)
         .route_layer(map_request(origin::require_between_servers))
         .route_layer(from_fn_with_state(hub.clone(), authorize));

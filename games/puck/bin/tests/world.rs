@@ -4,6 +4,8 @@
 #[expect(dead_code, reason = "these tests compile no C, and run no trial")]
 mod studio;
 
+#[path = "world/late_copies.rs"]
+mod late_copies;
 #[path = "world/losses.rs"]
 mod losses;
 #[path = "world/races.rs"]
