@@ -35,6 +35,8 @@ A server with no agreed date tells no time, and the request then has no expiry: 
 
 Both are in `testing/end-to-end/server/late_words.rs`: `a_release_that_failed_drops_no_command_of_a_later_quarantine` and `no_word_of_an_operator_is_taken_after_its_client_has_turned_to_another_server`.
 
+The first version took every 503 for a balancer's, since refusals lost the header `surefoot-cluster`. It then sent nothing to a server without a date, which `a_loss_that_no_server_could_act_on_is_not_accepted` showed.
+
 ## Cost
 
 One more round trip for each of these calls, and up to 12 s if a server dies in the middle of one.

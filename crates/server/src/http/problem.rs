@@ -10,6 +10,7 @@ use serde::Serialize;
 use surefoot_node::admin::{self, Failure};
 
 use crate::api::Problem;
+use crate::origin::CLUSTER;
 
 pub type Answer<T> = Result<T, Refusal>;
 
@@ -91,10 +92,12 @@ pub async fn as_json(response: Response) -> Response {
     if status.is_success() || status.is_redirection() || is_json {
         return response;
     }
+    // By this a client tells a server's refusal from a balancer's.
+    let cluster = response.headers().get(CLUSTER).map(|it| [(CLUSTER, it.clone())]);
     let text = axum::body::to_bytes(response.into_body(), 1 << 16).await.unwrap_or_default();
     let error = match &*text {
         [] => status.to_string(),
         text => String::from_utf8_lossy(text).into(),
     };
-    (status, Json(Problem { error, ..Problem::default() })).into_response()
+    (status, cluster, Json(Problem { error, ..Problem::default() })).into_response()
 }
