@@ -1,4 +1,4 @@
-//! A view server whose cluster has gone back to a release that names no origin in its answers.
+//! Programs of this release beside those of `9f52cbd2`, which names no origin in its answers.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
@@ -10,6 +10,7 @@ use serde_json::Value;
 use surefoot_game::SessionId;
 use surefoot_server::api::TokenRequest;
 
+use crate::api::teleport;
 use crate::patches::{OLD, UPGRADED, patch};
 use crate::rig::Rig;
 use crate::views::{Running, view_of};
@@ -67,4 +68,24 @@ fn a_view_server_ends_once_the_site_is_put_back_to_before_the_upgrade() {
     let (mut view, _) = go_back_behind_a_view_server(&mut rig, UPGRADED);
     std::thread::sleep(std::time::Duration::from_secs(10));
     assert!(view.0.try_wait().unwrap().is_some(), "view-keeps-undone-upgrade: it runs on");
+}
+
+#[test]
+#[should_panic(expected = "old-backend-cannot-read")]
+fn a_read_lists_commands_only_under_keys_that_the_earlier_releases_client_takes() {
+    const TAKEN: &str = "applied pending lost forgotten carried lineage earlier resent salvaged \
+        fingerprints shared disputed overflowed";
+    let rig = Rig::started(2);
+    let (admin, alice) = (rig.admin(0), SessionId(7));
+    let send = |key| wait_until(key, || admin.send_command(alice, &teleport(key, 0.0)).is_ok());
+    send("gift");
+    wait_until("she is deleted", || admin.delete(alice, "ticket").is_ok());
+    send("portal");
+    let url = format!("http://{}/v1/players/{alice}", rig.configs[0].admin.bind);
+    let read = Client::builder().no_proxy().build().unwrap().get(url);
+    let player: Value =
+        read.bearer_auth(rig.secrets.admin[0].reveal()).send().unwrap().json().unwrap();
+    for key in player["commands"].as_object().unwrap().keys() {
+        assert!(TAKEN.split(' ').any(|it| it == key), "old-backend-cannot-read: `{key}`");
+    }
 }
