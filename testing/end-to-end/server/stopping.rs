@@ -320,8 +320,11 @@ fn a_drain_does_not_end_by_a_map_from_before_the_server_got_its_shards() {
     }
     for (is_reachable, why) in [(false, "may be old"), (true, "has not said that it is empty")] {
         old.coordinator_reachable = is_reachable;
+        // The command also asks for the time.
+        let mut answer = serde_json::to_value(&old).unwrap();
+        answer["world_time"] = 1.into();
         let mut drain = surefoot();
-        drain.args(["drain", "3", "--cluster", &answer_with(serde_json::to_string(&old).unwrap())]);
+        drain.args(["drain", "3", "--cluster", &answer_with(answer.to_string())]);
         let error = run(drain.arg("--secrets").args(&rig.configs[0].secrets)).unwrap_err();
         assert!(error.contains(why), "{error}");
     }
