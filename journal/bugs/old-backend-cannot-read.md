@@ -8,7 +8,7 @@ A tester, a model, found it with real processes. It takes plain use: a command f
 
 An offline player is sent a command, and all servers are stopped and started. `AdminClient::player` and `players` then fail on it with "unknown field `crossings`", also after the command has been applied.
 
-Runs that showed it: 2 of 2, and 0 of 1 with `--control`.
+That showed in 2 runs of 2, and not in one without the restart.
 
 ## The promise
 
@@ -24,7 +24,7 @@ A program that follows the guides of `9f52cbd2` should keep working, its clients
 
 ## Proposed cure
 
-Leave `crossings` and `erased` out of a read unless it asks for them, as today's `AdminClient` would. An export must keep both. Let the client ignore unknown fields of answers, except for a backup, and unknown conditions. None of this has been tried: it changes the API, and was found too late to test that.
+Leave `crossings` and `erased` out of a read unless it asks for them, as today's `AdminClient` would. An export must keep both. Let the client ignore unknown fields of answers, except for a backup, and unknown conditions. None of this has been tried.
 
 ## Test
 
