@@ -231,6 +231,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
 | [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Open |
 | [`view-keeps-undone-upgrade`](view-keeps-undone-upgrade.md) | Open |
+| [`old-backend-cannot-read`](old-backend-cannot-read.md) | Open |
 
 ### Broken promises of time
 
@@ -415,6 +416,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`kick-misses-stepped-token`](kick-misses-stepped-token.md) | Mended |
 | [`returning-zone-has-other-date`](returning-zone-has-other-date.md) | Mended |
 | [`large-restore-ends-servers`](large-restore-ends-servers.md) | Mended |
+| [`client-repeat-undoes-fact`](client-repeat-undoes-fact.md) | Mended |
+| [`release-sends-no-key`](release-sends-no-key.md) | Mended |
+| [`restore-repeat-undoes-fact`](restore-repeat-undoes-fact.md) | Mended |
 
 ## Found before `9f52cbd2`
 
