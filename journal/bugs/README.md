@@ -123,6 +123,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
 | [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Open |
 | [`writer-makes-half-a-change`](writer-makes-half-a-change.md) | Open |
+| [`stepped-repeat-kicks-again`](stepped-repeat-kicks-again.md) | Open |
 
 ### Tools that mislead
 
