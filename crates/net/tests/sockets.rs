@@ -43,6 +43,29 @@ fn several_batches_arrive_whole_and_in_order() {
     assert_eq!(sender.counters().sent_bytes, receiver.counters().received_bytes);
 }
 
+#[test]
+fn a_datagram_says_when_it_arrived_and_not_when_it_was_read() {
+    const WAIT: Duration = Duration::from_millis(50);
+    // IPv6's destination and a run's length leave the least room for the stamp.
+    let (mut sender, mut receiver) = (bind("127.0.0.1:0", in_runs()), bind("[::]:0", in_runs()));
+    receiver.report_arrivals().unwrap();
+    let to = SocketAddr::from(([127, 0, 0, 1], receiver.local_addr().port()));
+    // The kernel begins to stamp a moment after the first socket has asked.
+    thread::sleep(10 * WAIT);
+    let before = thread::BootInstant::now();
+    (0..3).for_each(|_| sender.send(to, &[0; 200]));
+    sender.flush();
+    assert!(wait_readable(&[&receiver], Duration::from_secs(5)));
+    thread::sleep(WAIT);
+    let mut inbox = Inbox::new(MAX_DATAGRAM_BYTES);
+    assert_eq!(receiver.receive(&mut inbox), 3);
+    for datagram in inbox.iter_mut() {
+        let age = datagram.arrived.unwrap().elapsed();
+        assert!(age >= WAIT && age < before.elapsed() + WAIT, "{age:?}");
+        assert_eq!((datagram.to, datagram.bytes.len()), (Some(to.ip()), 200));
+    }
+}
+
 fn in_runs() -> SocketOptions {
     let report_destination = true;
     SocketOptions {

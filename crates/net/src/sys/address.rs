@@ -1,6 +1,7 @@
 //! The kernel's layouts for a peer's address and for control messages, kept as plain bytes.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, pod_read_unaligned};
 
@@ -53,10 +54,11 @@ struct Header {
     kind: i32,
 }
 
-/// Room for two control messages: our own address, and the length of each datagram in a run.
+/// Room for three control messages: our own address, the length of each datagram in a run, and the
+/// date of arrival.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Control {
-    pub words: [u64; 8],
+    pub words: [u64; 12],
     /// How many of their bytes are in use.
     pub len: usize,
 }
@@ -112,6 +114,14 @@ impl Control {
         }
         let octets = self.find::<16>((libc::IPPROTO_IPV6, libc::IPV6_PKTINFO))?;
         Some(Ipv6Addr::from(octets).to_canonical())
+    }
+
+    /// The date at which the kernel took the datagram in, as the time since 1970.
+    #[inline]
+    pub fn date(&self) -> Option<Duration> {
+        let timeval = self.find::<16>((libc::SOL_SOCKET, libc::SCM_TIMESTAMP))?;
+        let [seconds, micros]: [u64; 2] = pod_read_unaligned(&timeval);
+        Some(Duration::from_secs(seconds) + Duration::from_micros(micros))
     }
 
     /// The length of each datagram but the last, if several have come as one.

@@ -8,6 +8,7 @@ use std::ptr::null_mut;
 use super::address::{Control, PeerAddress};
 use super::check;
 use crate::inbox::Envelope;
+use crate::thread::{BootInstant, kernel_date};
 use crate::{BATCH, Counters, MAX_DATAGRAM_BYTES};
 
 /// What one header points to.
@@ -78,6 +79,12 @@ impl Receiver {
         let count = check(unsafe {
             libc::recvmmsg(fd, headers.as_mut_ptr(), offered as _, flags, null_mut())
         })?;
+        // The kernel stamps by the date, which can be stepped. So only a datagram's age is taken from that.
+        let mut clocks = None;
+        let mut instant_of = |date| {
+            let (now, today) = *clocks.get_or_insert_with(|| (BootInstant::now(), kernel_date()));
+            now - today.saturating_sub(date)
+        };
         self.envelopes.clear();
         self.envelopes.extend(headers.iter().zip(parts).take(count).map(|(header, parts)| {
             let len = header.msg_len as usize;
@@ -86,6 +93,7 @@ impl Receiver {
                 from: parts.peer.get(),
                 to: parts.control.destination(),
                 other_address: None,
+                arrived: parts.control.date().map(&mut instant_of),
                 len,
                 segment_bytes: parts.control.segment_bytes().unwrap_or(len),
             })
