@@ -1,7 +1,7 @@
 //! Where a cluster keeps its members and its shard map. It is never on an input's path.
 //!
 //! [`Kv`] is a small linearizable store, backed by etcd or by a file on one machine.
-//! [`Coordinator`] puts the records of [`surefoot_node::map`] in it.
+//! [`Coordinator`] puts the records of [`surefoot_types::map`] in it.
 
 mod config;
 mod embedded;

@@ -4,8 +4,8 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Digest, Identity};
-use surefoot_node::incident::Incident;
-use surefoot_node::map::{Cluster, ReleaseMark, ServerId};
+use surefoot_types::incident::Incident;
+use surefoot_types::map::{Cluster, ReleaseMark, ServerId};
 
 use crate::Coordinator;
 use crate::records::write;

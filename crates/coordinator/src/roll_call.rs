@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Era, Time};
-use surefoot_node::map::{Claim, Incarnation, Member, Peer, Placement, ServerId, WorkerId};
+use surefoot_types::map::{Claim, Incarnation, Member, Peer, Placement, ServerId, WorkerId};
 use surefoot_wire::Epoch;
 
 /// A server in doubt asks again this often, so that those who connected later hear from it too.

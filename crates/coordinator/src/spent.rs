@@ -4,7 +4,7 @@
 //! A retired server's `member/ID` stays, since it bars the ID for good. So do `crash/N` and
 //! `released/N`: a report takes the first free number, and would fill a gap that others have passed.
 
-use surefoot_node::map::Member;
+use surefoot_types::map::Member;
 
 use crate::Entry;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use surefoot_game::Era;
-use surefoot_node::map::{Member, Proposal, ServerId, WorkerId};
+use surefoot_types::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::records::write;

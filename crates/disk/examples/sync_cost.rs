@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use surefoot_disk::{Disk, Options};
-use surefoot_node::disk::{BatchNumber, Event, Op};
+use surefoot_types::disk::{BatchNumber, Event, Op};
 use surefoot_wire::ShardId;
 
 const ROUNDS: u64 = 5;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Instant;
 
-use surefoot_node::disk::{Batch, Event, Op};
+use surefoot_types::disk::{Batch, Event, Op};
 use surefoot_wire::ShardId;
 
 use crate::directory::{Directory, HEAD};

@@ -1,4 +1,4 @@
-//! One worker's disk: [`surefoot_node::disk`] on real files. It never looks inside the bytes.
+//! One worker's disk: [`surefoot_types::disk`] on real files. It never looks inside the bytes.
 
 mod directory;
 mod disk;

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use surefoot_node::disk::{Op, Recovered};
+use surefoot_types::disk::{Op, Recovered};
 use surefoot_wire::ShardId;
 
 use crate::directory::{Directory, HEAD, identity_line, segment_name};

@@ -13,8 +13,8 @@
 use std::io::{self, Read};
 use std::ops::Range;
 
-use surefoot_node::disk::{Batch, Op};
-use surefoot_node::map::Incarnation;
+use surefoot_types::disk::{Batch, Op};
+use surefoot_types::map::Incarnation;
 use surefoot_wire::ShardId;
 
 /// Frames start at multiples of this.

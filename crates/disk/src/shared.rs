@@ -6,8 +6,8 @@ use std::sync::mpsc::Sender;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
-use surefoot_node::disk::{Batch, Event, Op};
-use surefoot_node::draft::Draft;
+use surefoot_types::disk::{Batch, Event, Op};
+use surefoot_types::draft::Draft;
 
 use crate::Options;
 use crate::directory::Directory;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
-use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request, Run};
+use surefoot_types::store::{Answer, Assignment, Description, Failure, Op, Request, Run};
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};

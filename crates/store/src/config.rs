@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use surefoot_wire::Secret;
+pub use surefoot_types::store::Credentials;
 
 /// The `[store]` table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,15 +18,6 @@ pub struct Config {
     /// commits sooner, but one failure can then lose saved players, so turn this on only for
     /// development, or if the database's storage is replicated beneath it. See journal/decisions/store-runs.md.
     pub allow_unsafe_commits: bool,
-}
-
-/// The secrets that open the store.
-#[derive(Clone, Default)]
-pub struct Credentials {
-    /// The cluster's `peers` secrets, for `surefoot store`.
-    pub peers: Vec<Secret>,
-    /// The password of PostgreSQL's user.
-    pub password: Option<String>,
 }
 
 impl Config {

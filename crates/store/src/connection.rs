@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use surefoot_node::store::{Assignment, Description, Failure, Request, Run};
+use surefoot_types::store::{Assignment, Description, Failure, Request, Run};
 use tokio::time::timeout;
 
 use crate::facts::{Append, Page};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use surefoot_node::store::Failure;
+use surefoot_types::store::Failure;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::connection::{Connection, within};

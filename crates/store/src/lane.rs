@@ -12,8 +12,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use surefoot_node::store::{Answer, Failure, Op, PAGE_BYTES, Request, Row, Serial};
 use surefoot_service::Failures;
+use surefoot_types::store::{Answer, Failure, Op, PAGE_BYTES, Request, Row, Serial};
 use surefoot_wire::ShardId;
 use tokio::sync::{mpsc as queue, watch};
 

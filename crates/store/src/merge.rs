@@ -7,7 +7,7 @@
 
 use anyhow::{Context, Result, anyhow, bail};
 use surefoot_game::SessionId;
-use surefoot_node::store::{Description, ListedRun, Op, Request, Row, Run, Serial};
+use surefoot_types::store::{Description, ListedRun, Op, Request, Row, Run, Serial};
 use surefoot_wire::ShardId;
 
 use crate::connection::{Connection, within};

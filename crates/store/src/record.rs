@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::Identity;
-use surefoot_node::map::Cluster;
-use surefoot_node::store::{Assignment, GameStamp};
+use surefoot_types::map::Cluster;
+use surefoot_types::store::{Assignment, GameStamp};
 
 #[derive(Serialize, Deserialize)]
 pub struct OwnerRecord {

@@ -1,7 +1,7 @@
 //! When a store refuses a request. `postgres/procedures.sql` says the same of writes, in SQL.
 
 use serde::{Deserialize, Serialize};
-use surefoot_node::store::{Failure, Op, Request, Row, Run, RunMark, Serial};
+use surefoot_types::store::{Failure, Op, Request, Row, Run, RunMark, Serial};
 use surefoot_wire::ShardId;
 
 /// What came of one request.

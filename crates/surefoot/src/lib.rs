@@ -27,6 +27,9 @@ pub use surefoot_game::{
 #[cfg(feature = "c")]
 #[doc(inline)]
 pub use surefoot_c as c;
+#[cfg(feature = "server")]
+#[doc(inline)]
+pub use surefoot_cli as server;
 #[cfg(feature = "client")]
 #[doc(inline)]
 pub use surefoot_client as client;
@@ -36,9 +39,6 @@ pub use surefoot_lab as lab;
 #[cfg(feature = "player")]
 #[doc(inline)]
 pub use surefoot_player as player;
-#[cfg(feature = "server")]
-#[doc(inline)]
-pub use surefoot_server as server;
 #[cfg(feature = "web")]
 #[doc(inline)]
 pub use surefoot_web as web;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use surefoot_coordinator::roll_call::{Doubt, Post, RollCall, in_new_era};
 use surefoot_game::{Era, Playtest, Time};
+use surefoot_node::RecoveredExt;
 use surefoot_node::map::{Incarnation, Placement, Proposal, ServerId, Version};
 use surefoot_wire::{Epoch, ShardId};
 

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_coordinator::{Config, Coordinator, Kv};
-use surefoot_node::map::ServerId;
+use surefoot_types::map::ServerId;
 
 use crate::{contract, version, wait_until, write};
 

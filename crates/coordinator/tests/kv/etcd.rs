@@ -7,7 +7,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustix::process::Signal;
 use surefoot_coordinator::Coordinator;
 use surefoot_coordinator::{Config, Kv};
-use surefoot_node::map::{ServerId, WorkerId};
+use surefoot_types::map::{ServerId, WorkerId};
 
 use crate::etcd_cluster::{EtcdCluster, address};
 use crate::{contract, member, time_a_failover, version, wait_until, write};

@@ -9,7 +9,7 @@ mod vouching;
 use std::time::{Duration, Instant};
 
 use surefoot_coordinator::{Kv, Write};
-use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
+use surefoot_types::map::{Incarnation, Member, Ports, ServerId};
 
 fn member(id: u16) -> Member {
     let at = |port| ([127, 0, 0, 1], port).into();

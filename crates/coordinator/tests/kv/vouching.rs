@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use surefoot_coordinator::roll_call::StoreCheck;
 use surefoot_coordinator::{Config, Coordinator};
 use surefoot_game::{Era, Identity};
-use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, Version, WorkerId};
+use surefoot_types::map::{Cluster, Placement, Proposal, ServerId, Version, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::etcd_cluster::EtcdCluster;

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use surefoot_disk::Options;
 use surefoot_disk::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
-use surefoot_node::disk::{Batch, Op};
+use surefoot_types::disk::{Batch, Op};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::Index;
 use surefoot_disk::{Disk, Error, Options};
-use surefoot_node::disk::{Batch, Op};
+use surefoot_types::disk::{Batch, Op};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use surefoot_node::disk::{Batch, Op, Recovered};
-use surefoot_node::map::Incarnation;
+use surefoot_types::disk::{Batch, Op, Recovered};
+use surefoot_types::map::Incarnation;
 use surefoot_wire::ShardId;
 
 const SHARDS: u16 = 3;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use surefoot_disk::{Disk, Options};
-use surefoot_node::disk::{Batch, BatchNumber, Event, Recovered};
+use surefoot_types::disk::{Batch, BatchNumber, Event, Recovered};
 use tempfile::TempDir;
 
 pub const IDENTITY: &str = "cluster a, server 1, worker 0";

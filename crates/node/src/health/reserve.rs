@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use surefoot_game::Time;
 
 use crate::gossip::ClusterView;
-use crate::interval::Interval;
 use crate::map::{Peer, ServerId};
 use crate::rank::Rank;
 use crate::settings::MOST_PEERS;
 use crate::status::Load;
+use crate::time::interval::Interval;
 use crate::tuning::{ABSENCE_MEMORY, AFTER_CRASH_PERCENT, AFTER_ZONE_LOSS_PERCENT, INTERVAL};
 
 /// A worker can follow at least this many sessions in place of each that it could lead.

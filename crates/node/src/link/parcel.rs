@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{MAX_PACKET_BYTES, Rejected};
 
+use crate::io::outbox::PlayerAddress;
 use crate::map::WorkerId;
-use crate::outbox::PlayerAddress;
 use crate::state::session::{read_address, write_address};
 
 /// All of a parcel but its bytes.

@@ -9,10 +9,10 @@ use surefoot_game::Game;
 
 use super::core::{REPEAT_EVERY, ShardCore};
 use crate::context::Context;
-use crate::interval::Interval;
+use crate::io::outbox::Outbox;
 use crate::link::message::Message;
 use crate::map::{Placement, ReplicaSet};
-use crate::outbox::Outbox;
+use crate::time::interval::Interval;
 
 pub(crate) struct Acting {
     /// The placement as it will be once the last proposal has landed, but for an accepted loss.

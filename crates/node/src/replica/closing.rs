@@ -14,11 +14,11 @@ use super::core::ShardCore;
 use super::local::Replica;
 use super::store_search::StoreSearch;
 use crate::context::Context;
-use crate::interval::Interval;
+use crate::io::outbox::Outbox;
 use crate::link::message::Message;
 use crate::map::{Peer, ReplicaSet};
-use crate::outbox::Outbox;
 use crate::state::log::{LogOffset, Position};
+use crate::time::interval::Interval;
 
 const SAY_EVERY: Duration = Duration::from_millis(40);
 /// A leader that has not answered for this long may be dead.

@@ -13,7 +13,7 @@ use surefoot_wire::Epoch;
 use super::core::ShardCore;
 use super::local::Replica;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 use crate::store::{Answer, Failure, Op, Request, Serial};
 
 /// Leaders that are stopping need the store for their writes. So it is asked only after this long

@@ -12,8 +12,8 @@ use surefoot_game::{Game, Migrated};
 use surefoot_wire::Slot;
 
 use super::quarantine;
-use super::reads::Found;
 use super::serving::Serving;
+use super::store::reads::Found;
 use crate::admin::{Failure, Request};
 use crate::context::Context;
 use crate::incident::{Call, Cause, Incident};

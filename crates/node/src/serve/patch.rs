@@ -3,8 +3,8 @@
 use surefoot_game::Game;
 use surefoot_wire::notice::Notice;
 
-use super::handshake;
-use super::reply::reply;
+use super::input::reply::reply;
+use super::login::handshake;
 use super::serving::Serving;
 use crate::state::entry::{Change, Entry};
 

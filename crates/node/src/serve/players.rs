@@ -6,15 +6,15 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Time, prefetch_blocks, prefetch_start};
 use surefoot_wire::Slot;
 
+use super::input::pending::PendingReplies;
+use super::input::sweep::Sweep;
 use super::local_session::LocalSession;
-use super::login::VoidCookies;
-use super::pending::PendingReplies;
-use super::reads::Reads;
-use super::store_sync::{StoreSync, StoredSession};
-use super::sweep::Sweep;
+use super::login::request::VoidCookies;
+use super::store::reads::Reads;
+use super::store::store_sync::{StoreSync, StoredSession};
 use crate::admin::{Failure, Response};
 use crate::health::vitals::{Census, Vitals};
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 use crate::replica::local::Replica;
 use crate::status::StoreHealth;
 

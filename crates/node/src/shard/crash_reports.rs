@@ -6,7 +6,7 @@ use super::Shard;
 use crate::context::Context;
 use crate::incident::ReportNumber;
 use crate::incident::{Call, Incident};
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 use crate::serve::quarantine;
 
 impl<G: Game> Shard<G> {

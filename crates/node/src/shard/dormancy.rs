@@ -1,4 +1,4 @@
-//! When a shard has nothing to do by the clock. See [`crate::shards`].
+//! When a shard has nothing to do by the clock. See [`crate::worker::shards`].
 
 use surefoot_game::{Game, Time};
 

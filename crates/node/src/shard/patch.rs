@@ -4,7 +4,7 @@ use surefoot_game::Game;
 
 use super::Shard;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 use crate::serve::patch;
 
 impl<G: Game> Shard<G> {

@@ -4,13 +4,13 @@ use surefoot_game::Game;
 use surefoot_wire::Slot;
 
 use super::Shard;
+use super::carrier;
 use crate::admin::{Failure, Request, RequestId, Response};
-use crate::carrier::{self};
 use crate::context::Context;
 use crate::counters::Dropped;
-use crate::outbox::{Outbox, PlayerAddress};
-use crate::serve::login::Login;
-use crate::serve::resume;
+use crate::io::outbox::{Outbox, PlayerAddress};
+use crate::serve::login::request::Login;
+use crate::serve::store::resume;
 use crate::state::session::Connection;
 use crate::store;
 

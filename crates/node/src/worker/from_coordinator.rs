@@ -8,8 +8,8 @@ use surefoot_wire::{Epoch, ShardId};
 use super::Worker;
 use crate::context::Context;
 use crate::incident::{Incident, ReportNumber};
+use crate::io::outbox::Outbox;
 use crate::map::{Member, Placement, ReleaseMark, Version};
-use crate::outbox::Outbox;
 use crate::store::ListedRun;
 
 impl<G: Game> Worker<G> {

@@ -6,10 +6,10 @@ use surefoot_wire::codec::Reader;
 
 use super::{Worker, from_coordinator};
 use crate::counters::Dropped;
+use crate::io::outbox::Outbox;
 use crate::link::message::Frame;
 use crate::link::parcel::{Parcel, Piece};
 use crate::map::Peer;
-use crate::outbox::Outbox;
 use crate::shard::prefetch::Depth;
 
 impl<G: Game> Worker<G> {
@@ -119,7 +119,7 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Takes part of a player's packet that goes by way of a follower. See [`crate::carrier`].
+    /// Takes part of a player's packet that goes by way of a follower. See [`crate::shard::carrier`].
     fn handle_piece(&mut self, from: Peer, piece: Piece, out: &mut Outbox) {
         match self.parcels.add(from.worker, piece) {
             Some(Parcel::FromPlayer(player, mut packet)) => {

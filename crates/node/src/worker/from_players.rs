@@ -9,8 +9,8 @@ use surefoot_wire::{Kind, ShardId, Slot};
 
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
-use crate::outbox::{Outbox, PlayerAddress};
-use crate::serve::inputs;
+use crate::io::outbox::{Outbox, PlayerAddress};
+use crate::serve::input::inputs;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use super::Worker;
 use crate::context::Context;
 use crate::health::controller::Pass;
 use crate::health::vitals::Census;
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 use crate::settings::Saved;
 use crate::shard::Shard;
 

@@ -4,7 +4,7 @@
 use surefoot_game::{Game, Time};
 
 use super::Worker;
-use crate::outbox::Outbox;
+use crate::io::outbox::Outbox;
 
 impl<G: Game> Worker<G> {
     /// Closes the world for a patch, or opens it. While it is closed, every connection ends, logins and

@@ -11,8 +11,8 @@ use surefoot_wire::{ShardId, Slot};
 
 use super::from_players::Place;
 use super::{PlayerPacket, Worker};
-use crate::outbox::{Outbox, PlayerAddress};
-use crate::serve::inputs;
+use crate::io::outbox::{Outbox, PlayerAddress};
+use crate::serve::input::inputs;
 
 /// A packet that has waited this long is handled, turn or not. The worker is then short of CPU, and
 /// a longer queue here would hide that from the overload controller.

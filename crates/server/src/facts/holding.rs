@@ -14,9 +14,9 @@ use tokio::runtime::Handle;
 use super::atlas::Sketch;
 use super::{Atlas, Change, Edit, receipts};
 use crate::api::MAX_BULK;
-use crate::http::problem::{Answer, Refusal};
+use crate::game::translator::Calls;
 use crate::hub::Hub;
-use crate::translator::Calls;
+use crate::hub::problem::{Answer, Refusal};
 use crate::worker::Control;
 
 /// Nobody waits for the store or a peer while it has this locked.
@@ -28,7 +28,7 @@ pub struct Holding {
     unplaced: Vec<String>,
     /// The revision of each fact that the game could not migrate, and that the atlas therefore lacks.
     unreadable: BTreeMap<String, u64>,
-    /// [`Translator::releases`](crate::translator::Translator::releases), when those were last tried.
+    /// [`Translator::releases`](crate::game::translator::Translator::releases), when those were last tried.
     releases: u64,
     /// Whether the atlas has changed since the workers were given it.
     has_news: bool,

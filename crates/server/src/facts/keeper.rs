@@ -16,7 +16,7 @@ use super::fence::Gate;
 use super::turns::Racer;
 use super::{Change, Edit, Job, Outcome, receipts, seen, shown};
 use crate::api::MAX_BULK;
-use crate::http::problem::Refusal;
+use crate::hub::problem::Refusal;
 use crate::hub::{Hub, NO_DATE};
 
 /// A change that is dated 500 ms ahead has about 180 ms to reach every server.
@@ -58,7 +58,7 @@ impl Keeper {
 
     pub fn run(&mut self, queue: &mpsc::Receiver<Job>) {
         // A hundred thousand new facts must not hold up the inputs.
-        crate::yield_to_workers();
+        crate::process::yield_to_workers();
         let mut wait = POLL_EVERY;
         loop {
             let (mut jobs, mut edits) = (Vec::new(), 0);

@@ -12,8 +12,8 @@ use surefoot_store::Silence;
 
 use super::keeper::POLL_EVERY;
 use super::seen;
-use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Where a server is given a position, and lends what follows, as postcard. It is not part of the public API.
 pub const LOAN_PATH: &str = "/internal/v1/facts/loan";
@@ -33,7 +33,8 @@ pub async fn keep_borrowing(hub: Arc<Hub>, silence: Silence) {
         }
         let mut peers = seen::peers_that_are_up(&hub).await.unwrap_or_default();
         for _ in 0..PEERS_ASKED.min(peers.len()) {
-            let peer = peers.swap_remove(usize::from_le_bytes(crate::random()) % peers.len());
+            let peer = peers
+                .swap_remove(usize::from_le_bytes(surefoot_api::protocol::random()) % peers.len());
             // A peer that has just died must not hold up the next round.
             tokio::spawn(borrow_from_best(hub.clone(), vec![peer]));
         }

@@ -31,8 +31,8 @@ pub use self::atlas::{Atlas, Sketch, shown};
 use self::holding::Holding;
 use self::keeper::Keeper;
 use crate::api::Fact;
-use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.

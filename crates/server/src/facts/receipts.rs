@@ -9,7 +9,7 @@ use serde::Serialize;
 use surefoot_store::facts::Mirror;
 
 use super::Edit;
-use crate::http::problem::{Answer, Refusal};
+use crate::hub::problem::{Answer, Refusal};
 
 /// It sorts before every fact's name. A repeat deletes this name alone, since only a commit shows
 /// that what its server has read is durable.

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use super::quorum::Quorum;
 use crate::hub::Hub;
-use crate::serve::process;
+use crate::process;
 
 /// Where a server tells another its position, and gets that one's [`Seen`]. It is not part of the public API.
 pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
@@ -208,7 +208,7 @@ fn save(hub: &Hub) -> anyhow::Result<()> {
 
 /// It has a thread of its own, so that a slow disk keeps no fact from the players.
 pub fn keep_saved(hub: &Hub) {
-    crate::yield_to_workers();
+    crate::process::yield_to_workers();
     let mut failures = Failures::default();
     hub.facts.saver.get_or_init(std::thread::current);
     loop {

@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 use super::keeper::POLL_EVERY;
 use super::quorum::{Quorum, WITNESSES};
 use super::seen::{self, SAVED_WITHIN, SEEN_WITHIN};
-use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Where a server is given a position, and succeeds once it is a witness of that. It is not part of the public API.
 pub const WITNESS_PATH: &str = "/internal/v1/facts/witness";

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Edit;
 use crate::api::{Fact, Problem};
-use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Where the writer takes those changes, and passes on none. It is not part of the public API.
 pub const EDITS_PATH: &str = "/internal/v1/facts/edits";

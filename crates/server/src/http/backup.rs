@@ -12,13 +12,14 @@ use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
 use surefoot_wire::ShardId;
 
+use super::asking::{ask, check_bulk};
+use super::caller::Shared;
 use super::facts::{Key, edits, receipt};
-use super::players::{ask, check_bulk, version_of};
 use super::store_loss::with_store;
-use super::{Answer, Refusal, Shared};
 use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
 use crate::facts::{self, Edit, shown, witnesses};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Every fact, as they all were at one moment.
 ///
@@ -178,4 +179,22 @@ pub async fn restore_start(State(hub): Shared) -> Answer<Json<RestoreStart>> {
         start.connected.extend(connected);
     }
     Ok(Json(start))
+}
+
+/// The version of the game that an exported player's bytes are of.
+pub(super) fn version_of(hub: &Hub, player: &Player) -> Answer<u32> {
+    let ours = hub.cluster.game.version;
+    let has_pending = player.commands.as_ref().is_some_and(|it| !it.pending.is_empty());
+    match player.game_version {
+        _ if player.deleted && !has_pending => Ok(ours),
+        Some(version) => Ok(version),
+        // These players have had no other version.
+        None if ours <= 1 || (hub.patches == 0 && !hub.coordinator.has_adopted_patches()) => {
+            Ok(ours)
+        }
+        None => Err(Refusal::bad_request(format!(
+            "player {}: this game has been patched, so give the `game_version` that its state is of",
+            player.session
+        ))),
+    }
 }

@@ -21,12 +21,14 @@ use surefoot_node::commands::{self, Vouched};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use super::players::{check_bulk, players_in};
-use super::problem::partly;
-use super::{Answer, Refusal, Shared};
+use super::asking::check_bulk;
+use super::caller::Shared;
+use super::players::players_in;
 use crate::api::{CommandOutcome, ConfirmedCommand, Player, Problem, Sessions, hash_key};
 use crate::hub::Hub;
-use crate::route::{Outcome, PATIENCE, needs_repeating};
+use crate::hub::problem::partly;
+use crate::hub::problem::{Answer, Refusal};
+use crate::hub::route::{Outcome, PATIENCE, needs_repeating};
 
 const LARGE_PLAYERS_AT_ONCE: usize = 256;
 /// A read that has had no answer for so long gives its quotas back, if they are used up.

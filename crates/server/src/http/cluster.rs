@@ -11,9 +11,10 @@ use surefoot_coordinator::Stage;
 use surefoot_node::map::{Cluster, ServerId, WorkerId};
 use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StatusQuery, StoreStatus};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 const ANSWERS_WITHIN: Duration = Duration::from_millis(300);
 /// Gossip has called a silent server down by this long after it failed to answer.
@@ -35,7 +36,7 @@ pub async fn healthz(State(hub): Shared) -> Answer<&'static str> {
 pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answer<&'static str> {
     if asked.exclude != Some(ReadinessCheck::Shards) {
         let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
-        if let Some(stall) = crate::stalls::headline(&status.shards, &status.servers) {
+        if let Some(stall) = crate::hub::stalls::headline(&status.shards, &status.servers) {
             return Err(Refusal::unavailable(stall));
         }
     }

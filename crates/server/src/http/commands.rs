@@ -3,15 +3,17 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use serde_json::value::{RawValue, to_raw_value};
+use surefoot_api::protocol::read_json;
 use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{Failure, Request, Response};
 
-use super::players::check_bulk;
-use super::{Answer, Refusal, Shared};
+use super::asking::check_bulk;
+use super::caller::Shared;
 use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
+use crate::game::parser::{Verdict, parse_apart};
+use crate::game::translator::Parsed;
 use crate::hub::Hub;
-use crate::parser::{Verdict, parse_apart};
-use crate::translator::{Parsed, read_json};
+use crate::hub::problem::{Answer, Refusal};
 
 /// The game's JSON stays text until the translator reads it. A batch of trees that one thread
 /// builds and another frees would not stay in the cache.

@@ -14,7 +14,7 @@ use surefoot_service::file::decode_text;
 use utoipa::openapi::path::{Operation, ParameterIn, Paths};
 use utoipa_axum::router::OpenApiRouter;
 
-use super::problem::{Answer, Refusal};
+use crate::hub::problem::{Answer, Refusal};
 
 /// Enough of a body that has no use to name its first key.
 const MAX_UNUSED_BYTES: usize = 1 << 16;

@@ -18,10 +18,13 @@ use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared, loss, store_loss, vouching};
+use super::caller::Shared;
+use super::vouching::next_era;
+use super::{loss, store_loss, vouching};
 use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
 use crate::hub::Hub;
-use crate::route::PATIENCE;
+use crate::hub::problem::{Answer, Refusal};
+use crate::hub::route::PATIENCE;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HEARD_OF_WITHIN: Duration = Duration::from_secs(2);
@@ -75,19 +78,12 @@ pub async fn accept_loss(
     Ok(Json(LossAccepted { shards }))
 }
 
-/// An era of the present date, which is later than `after` and than any in the map.
-pub(super) async fn next_era(hub: &Hub, after: Era) -> Answer<Era> {
-    let unix_s = hub.unix_ms().await.ok_or_else(Refusal::no_date)? / 1_000;
-    let era = hub.coordinator.read(Map::highest_era).max(after).next(unix_s);
-    era.ok_or_else(|| Refusal::new(StatusCode::CONFLICT, "nothing was done: no era is left"))
-}
-
 async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     if after > HIGHEST_PLAUSIBLE_ERA {
         return Err(Refusal::bad_request(format!("no cluster has reached era {}", after.0)));
     }
     let seen = status(hub).await?;
-    if let Some(stall) = crate::stalls::headline(&seen.shards, &seen.servers) {
+    if let Some(stall) = crate::hub::stalls::headline(&seen.shards, &seen.servers) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
     store_loss::refuse_unless_store_is_ready(hub).await?;
@@ -222,7 +218,7 @@ async fn refuse_if_absent_may_run(hub: &Arc<Hub>, absent_are_stopped: bool) -> A
 }
 
 fn refusal_for_gaps(resumed: usize, gaps: &BTreeMap<ShardId, String>) -> Refusal {
-    let causes = crate::stalls::by_reason(gaps.iter().map(|(shard, why)| (*shard, why)));
+    let causes = crate::hub::stalls::by_reason(gaps.iter().map(|(shard, why)| (*shard, why)));
     let why = format!(
         "{resumed} shards have resumed, and {} cannot: the disks that are present may lack what they \
          had saved. Bring back the servers that are down, or run `surefoot accept-loss`. Shards {}",

@@ -12,9 +12,10 @@ use surefoot_node::status::Condition;
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::api::{DEFAULT_WAIT_MS, Event, Events, EventsRequest, Gap};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 const MAX_WAIT_MS: u16 = 5_000;
 /// Each poll asks every shard. At 10 ms, a waiting reader cost each of four servers 8% of a core.

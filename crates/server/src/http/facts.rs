@@ -11,13 +11,14 @@ use surefoot_game::WorldTime;
 use surefoot_store::facts::Value;
 use utoipa::IntoParams;
 
-use super::players::check_bulk;
-use super::{Answer, Refusal, Shared, keys};
+use super::asking::check_bulk;
+use super::caller::Shared;
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
 use crate::facts::seen::{self, Seen};
 use crate::facts::{self, Edit, receipts, shown};
+use crate::game::translator::Calls;
 use crate::hub::Hub;
-use crate::translator::Calls;
+use crate::hub::problem::{Answer, Refusal};
 
 const MAX_NAME_BYTES: usize = 128;
 
@@ -151,7 +152,11 @@ pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>>
 
 /// The edits with which a request begins: its receipt, if it has a key.
 pub(super) fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
-    Vec::from_iter(headers.get(keys::KEY).map(|key| receipts::receipt(key.as_bytes(), asked)))
+    Vec::from_iter(
+        headers
+            .get(surefoot_api::protocol::KEY)
+            .map(|key| receipts::receipt(key.as_bytes(), asked)),
+    )
 }
 
 fn check_game(hub: &Hub) -> Answer<()> {

@@ -19,11 +19,12 @@ use surefoot_node::admin::{Player, Request, Response};
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout_at};
 
-use super::{Answer, Refusal, Shared, is_admitted};
+use super::caller::{Shared, is_admitted};
 use crate::api::{Frame, Sighting, Subscription};
+use crate::game::translator::Calls;
 use crate::hub::Hub;
-use crate::quotas::MAX_SUBSCRIBERS;
-use crate::translator::Calls;
+use crate::hub::problem::{Answer, Refusal};
+use crate::hub::quotas::MAX_SUBSCRIBERS;
 
 /// A frame goes without the shards that take longer than this.
 pub(super) const PATIENCE: Duration = Duration::from_millis(250);

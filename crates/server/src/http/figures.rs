@@ -11,9 +11,10 @@ use surefoot_node::status::Condition;
 use surefoot_service::file::decode_text;
 use surefoot_view::{BadList, FigureList};
 
-use super::{Answer, Refusal, Shared, bearer};
+use super::caller::{Shared, bearer};
 use crate::api::{Figure, FiguresRequest, Now};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Show a source's figures in views, in place of its last ones.
 ///

@@ -2,18 +2,14 @@
 
 use axum::extract::{self, State};
 use axum::http::HeaderMap;
+use surefoot_api::protocol::random;
+use surefoot_api::protocol::{KEY, NOT_AFTER};
 use surefoot_game::{SessionId, WorldTime};
 use surefoot_node::admin::{Act, Request};
 
-use super::Shared;
-use super::problem::{Answer, Refusal};
+use super::caller::Shared;
 use crate::hub::Hub;
-use crate::random;
-
-/// The header that has a request's key.
-pub const KEY: &str = "idempotency-key";
-/// The header that has the last world time at which a server may take the request.
-pub const NOT_AFTER: &str = "surefoot-not-after";
+use crate::hub::problem::{Answer, Refusal};
 
 #[derive(utoipa::IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]

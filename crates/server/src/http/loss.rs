@@ -13,10 +13,11 @@ use surefoot_node::status::{ShardHealth, ShardStatus};
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::timeout;
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::api::LossPreview;
 use crate::hub::Hub;
-use crate::route::ForwardedRequest;
+use crate::hub::problem::{Answer, Refusal};
+use crate::hub::route::ForwardedRequest;
 
 /// A server that takes longer than this to answer is reported as absent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);

@@ -12,9 +12,10 @@ use prometheus::{TEXT_FORMAT, TextEncoder};
 use surefoot_node::counters::Durations;
 use surefoot_node::status::{Condition, StoreHealth};
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::api::{HEALTH_NAMES, condition_name, health_name};
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 use crate::worker::Report;
 
 /// Metrics in Prometheus's text format.
@@ -43,7 +44,7 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
         let count = status.shards.iter().filter(|it| health_name(&it.health) == health).count();
         scrape.add("shards", "The cluster's shards.", &[("health", health)], count as f64);
     }
-    for (name, zone) in crate::members::by_zone(&status.servers) {
+    for (name, zone) in crate::hub::members::by_zone(&status.servers) {
         for (state, count) in [("up", zone.up), ("down", zone.servers - zone.up)] {
             let labels = [("member_zone", name), ("state", state)];
             scrape.add(

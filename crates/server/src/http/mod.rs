@@ -1,7 +1,9 @@
 //! The HTTP API: its routes, who may use them, and how it fails.
 
+mod asking;
 mod backup;
 mod bulk;
+mod caller;
 mod cluster;
 mod commands;
 pub mod dashboard;
@@ -15,23 +17,21 @@ mod frame;
 pub mod keys;
 mod loss;
 mod metrics;
+pub mod origin;
 pub mod patch;
 mod players;
-pub mod problem;
 mod quarantine;
 mod store_loss;
 pub mod view_feed;
 mod vouching;
 
-use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{
     Next, from_fn_with_state, map_request, map_request_with_state, map_response,
@@ -41,26 +41,26 @@ use axum::routing::{get, post};
 use futures::StreamExt;
 use surefoot_http::{Limits, Listener};
 use surefoot_service::file::decode_text;
-use surefoot_service::tls::{self, Authorities, Identity};
+use surefoot_service::tls::{self, Identity};
 use tokio::task::JoinSet;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::caller::bearer;
+use self::caller::{Shared, is_admitted};
 pub use self::feed::point;
 pub use self::metrics::Scrape;
-use self::problem::{Answer, Refusal};
 use crate::facts::{loans, seen, turns, witnesses, writer};
-use crate::hub::Hub;
-use crate::{Config, api, origin, route};
+use crate::hub::problem::{self, Answer, Refusal};
+use crate::hub::{Hub, route};
+use crate::{Config, api};
 
 /// Room for an import of [`api::MAX_BULK`] of the largest states.
 const MAX_BODY_BYTES: usize = 16 << 20;
 /// A batch of this size is treated as a single request is, so that a door waits behind no stream of commands.
 const SMALL_BODY_BYTES: u64 = 1 << 10;
-
-type Shared = State<Arc<Hub>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -157,15 +157,6 @@ pub fn openapi(of_views: utoipa::openapi::OpenApi) -> String {
     description.to_pretty_json().expect("a description is plain data") + "\n"
 }
 
-pub fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token)
-}
-
-fn is_admitted(hub: &Hub, headers: &HeaderMap) -> bool {
-    bearer(headers).is_some_and(|bearer| hub.secrets.read().admits(bearer))
-}
-
 async fn authorize_view(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
     if !bearer(request.headers()).is_some_and(|bearer| hub.secrets.read().admits_view(bearer)) {
         return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the view secret is missing or wrong"));
@@ -220,7 +211,7 @@ async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes)
     Ok(Body::from_stream(pieces))
 }
 
-async fn leaders(State(hub): Shared) -> Json<route::Leaders> {
+async fn leaders(State(hub): Shared) -> Json<crate::hub::Leaders> {
     Json(hub.mapped_leaders())
 }
 
@@ -271,13 +262,4 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
         bearer(headers).is_some_and(opens)
     });
     listener.serve(app, Limits::default()).await.context("the HTTP API failed")
-}
-
-/// How every client of the API connects. With `ca`, it trusts that file's authorities and no others.
-pub fn client(ca: Option<&Path>) -> Result<reqwest::ClientBuilder> {
-    let builder = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(1));
-    // A client gives an idle connection up first, so that no request meets one that is closing.
-    let builder = builder.pool_idle_timeout(Limits::default().keep_alive / 2);
-    let Some(ca) = ca else { return Ok(builder) };
-    Ok(builder.use_preconfigured_tls(tls::client(Authorities::follow(ca)?, None)))
 }

@@ -14,9 +14,11 @@ use surefoot_node::map::{Incarnation, ServerId};
 use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::hub::Hub;
-use crate::staging::{NoCoordinator, Release};
+use crate::hub::problem::{Answer, Refusal};
+use crate::process::staging::Staging;
+use crate::process::staging::{NoCoordinator, Release};
 
 pub const PROGRESS_PATH: &str = "/internal/patch";
 pub const REHEARSAL_PATH: &str = "/internal/patch/rehearsal";
@@ -70,7 +72,7 @@ fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
         let release = Release::named(name, record.last_played()).filter(|_| has_saved_nothing);
         release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
     };
-    let staging = hub.config.staging();
+    let staging = Staging::of(&hub.config);
     staging
         .names()
         .into_iter()
@@ -80,7 +82,7 @@ fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
 
 /// Says why the staged release that the body names could not start here, if it could not.
 pub async fn rehearse(State(hub): Shared, release: String) -> Answer<Json<Option<String>>> {
-    let outcome = spawn_blocking(move || hub.config.staging().rehearse(&release)).await;
+    let outcome = spawn_blocking(move || Staging::of(&hub.config).rehearse(&release)).await;
     match outcome.map_err(Refusal::unavailable)? {
         Err(why) if why.is::<NoCoordinator>() => Err(Refusal::new(NO_COORDINATOR, why)),
         outcome => Ok(Json(outcome.err().map(|why| format!("{why:#}")))),

@@ -15,11 +15,12 @@ use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared};
+use super::caller::Shared;
 use crate::api::{StoreLoss, StoreStatus};
 use crate::facts::seen;
 use crate::founding::check_owner;
 use crate::hub::Hub;
+use crate::hub::problem::{Answer, Refusal};
 
 /// Long enough for a failover.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);

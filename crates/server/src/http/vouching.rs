@@ -15,10 +15,10 @@ use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal};
 use crate::founding::{OLD_COORDINATOR, check_no_patch_is_forgotten, forgotten_epoch};
 use crate::hub::Hub;
-use crate::route::PATIENCE;
+use crate::hub::problem::{Answer, Refusal};
+use crate::hub::route::PATIENCE;
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// Shards that have their proof are taken over within this.
@@ -90,7 +90,7 @@ pub async fn vouch(
     absent_are_stopped: bool,
 ) -> Answer<BTreeSet<ShardId>> {
     let highest = hear_store(hub, &open.doubt, accepts_loss).await?;
-    let era = super::eras::next_era(hub, highest).await?;
+    let era = next_era(hub, highest).await?;
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
     let mut written = None;
@@ -127,4 +127,11 @@ pub async fn vouch(
         sleep(CHECK_EVERY).await;
     }
     Ok(moved)
+}
+
+/// An era of the present date, which is later than `after` and than any in the map.
+pub(super) async fn next_era(hub: &Hub, after: Era) -> Answer<Era> {
+    let unix_s = hub.unix_ms().await.ok_or_else(Refusal::no_date)? / 1_000;
+    let era = hub.coordinator.read(Map::highest_era).max(after).next(unix_s);
+    era.ok_or_else(|| Refusal::new(StatusCode::CONFLICT, "nothing was done: no era is left"))
 }

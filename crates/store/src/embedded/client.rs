@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use surefoot_node::store::{Assignment, Description, Failure, Request};
+use surefoot_types::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
 use super::channel::{Call, Channel};

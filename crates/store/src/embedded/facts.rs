@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use redb::{ReadTransaction, ReadableTable, Table, TableDefinition, WriteTransaction};
-use surefoot_node::store::{Failure, Run};
+use surefoot_types::store::{Failure, Run};
 
 use crate::facts::{Append, Head, PAGE_RECORDS, Page};
 

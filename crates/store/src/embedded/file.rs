@@ -8,8 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
 use surefoot_game::{Era, SessionId};
-use surefoot_node::map::Cluster;
-use surefoot_node::store::{
+use surefoot_types::map::Cluster;
+use surefoot_types::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial,
 };
 use surefoot_wire::Epoch;

@@ -259,8 +259,8 @@ async fn commit<T: Send + 'static>(
 #[cfg(test)]
 mod tests {
     use surefoot_game::Era;
-    use surefoot_node::map::Cluster;
-    use surefoot_node::store::{Assignment, Description, Failure};
+    use surefoot_types::map::Cluster;
+    use surefoot_types::store::{Assignment, Description, Failure};
     use surefoot_wire::ShardId;
 
     use super::*;

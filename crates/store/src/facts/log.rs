@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::Region;
-use surefoot_node::store::Run;
+use surefoot_types::store::Run;
 
 /// The most records in one [`Page`].
 pub const PAGE_RECORDS: usize = 8_192;

@@ -1,7 +1,7 @@
 //! The log of facts in PostgreSQL.
 
 use anyhow::{Context, Result};
-use surefoot_node::store::{Failure, Run};
+use surefoot_types::store::{Failure, Run};
 use tokio_postgres::types::ToSql;
 
 use super::schema::run;

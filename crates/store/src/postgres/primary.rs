@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use surefoot_node::store::Run;
+use surefoot_types::store::Run;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::NoTls;

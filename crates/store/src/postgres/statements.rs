@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_game::{Era, SessionId, Tick};
-use surefoot_node::map::Cluster;
-use surefoot_node::store::{
+use surefoot_types::map::Cluster;
+use surefoot_types::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
 };
 use surefoot_wire::Epoch;

@@ -3,7 +3,7 @@
 //! A deposed primary may run on, and answer every read with old data. Nothing on its own connections
 //! shows that. So a session is ended from outside, once another primary is chosen or listed.
 
-use surefoot_node::store::Run;
+use surefoot_types::store::Run;
 
 /// Each promotion of a standby raises it. A dump that is restored begins again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

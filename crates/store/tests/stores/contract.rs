@@ -6,9 +6,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use surefoot_game::{Era, SessionId, Tick};
-use surefoot_node::MemoryStore;
-use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unlisted};
-use surefoot_node::store::{
+use surefoot_types::MemoryStore;
+use surefoot_types::store::Failure::{Behind, Empty, Foreign, Superseded, Unlisted};
+use surefoot_types::store::{
     Assignment, ListedRun, Op, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
 };
 use surefoot_wire::ShardId;
@@ -221,7 +221,7 @@ fn large_rows_end_a_page_early_and_many_reads_of_them_are_all_answered(store: &i
 
 /// On a busy machine a founder may time out, and then tries again as a server would.
 fn one_of_twenty_founders_wins(store: &impl Subject) {
-    use surefoot_node::store::Failure::Unavailable;
+    use surefoot_types::store::Failure::Unavailable;
     let found = |id| {
         wait_for("a verdict", || {
             Some(store.assign(&founding(id))).filter(|it| *it != Err(Unavailable))

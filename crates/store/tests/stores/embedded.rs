@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use surefoot_node::store::Failure::Unavailable;
-use surefoot_node::store::{Request, Row};
 use surefoot_store::embedded::Server;
 use surefoot_store::{Client, Config, Credentials, later_shards};
+use surefoot_types::store::Failure::Unavailable;
+use surefoot_types::store::{Request, Row};
 use surefoot_wire::Secret;
 use tempfile::TempDir;
 
@@ -122,7 +122,7 @@ fn a_crash_loses_nothing_and_damage_never_gives_a_wrong_answer() {
     let (client, rows) = (store.client(), Vec::from_iter((0..50).map(|id| row(id, id + 1))));
     client.found();
     client.ask(write(1, &rows)).unwrap();
-    let everyone = surefoot_node::store::Request { after: serial(0, 1, 1), ..scan(None, 99) };
+    let everyone = surefoot_types::store::Request { after: serial(0, 1, 1), ..scan(None, 99) };
     assert_eq!(store.reopen(|_| {}).unwrap().client().ask(everyone.clone()).unwrap(), rows);
     for _ in 0..30 {
         let damaged = store.reopen(|bytes| {
@@ -224,7 +224,7 @@ fn a_silent_store_never_blocks_a_worker_and_each_request_is_answered_once() {
     let mut answers: Vec<_> = (0..150_000).map(|_| next_answer(&port)).collect();
     assert!(started.elapsed() < Duration::from_secs(2) && port.poll().is_none());
     answers.sort_by_key(|answer| answer.serial);
-    let fits = |(it, number): (&surefoot_node::store::Answer, u64)| {
+    let fits = |(it, number): (&surefoot_types::store::Answer, u64)| {
         it.serial.number == number && it.outcome == Err(Unavailable)
     };
     assert!(answers.iter().zip(0..).all(fits));

@@ -1,9 +1,9 @@
 //! The log of facts in the real stores, and the mirrors that servers keep of it.
 
 use surefoot_game::Region;
-use surefoot_node::store::Failure;
 use surefoot_store::facts::{Mirror, PAGE_RECORDS, Page, Value};
 use surefoot_store::{Client, FactsPort};
+use surefoot_types::store::Failure;
 
 use crate::database::Database;
 use crate::embedded::Embedded;

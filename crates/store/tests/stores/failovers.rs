@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use surefoot_game::SessionId;
-use surefoot_node::store::Failure::Unavailable;
-use surefoot_node::store::Op;
 use surefoot_store::{Config, FactsPort};
+use surefoot_types::store::Failure::Unavailable;
+use surefoot_types::store::Op;
 
 use crate::database::{Database, PASSWORD, client};
 use crate::subject::*;

@@ -2,10 +2,10 @@
 
 use std::sync::Mutex;
 
-use surefoot_node::MemoryStore;
-use surefoot_node::store::Failure::Behind;
-use surefoot_node::store::{Op, Request, Row};
 use surefoot_store::{Client, later_shards};
+use surefoot_types::MemoryStore;
+use surefoot_types::store::Failure::Behind;
+use surefoot_types::store::{Op, Request, Row};
 use surefoot_wire::ShardId;
 
 use crate::database::Database;

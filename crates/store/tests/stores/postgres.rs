@@ -5,9 +5,9 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unavailable, Unlisted};
-use surefoot_node::store::{ListedRun, Request, Row, RunMark};
 use surefoot_store::{Client, Config, Credentials};
+use surefoot_types::store::Failure::{Behind, Empty, Foreign, Superseded, Unavailable, Unlisted};
+use surefoot_types::store::{ListedRun, Request, Row, RunMark};
 
 use crate::database::{Database, PASSWORD, client, run};
 use crate::subject::*;

@@ -4,13 +4,13 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use surefoot_game::{Era, Identity, SessionId, Tick};
-use surefoot_node::MemoryStore;
-use surefoot_node::map::Cluster;
-use surefoot_node::store::{
+use surefoot_store::{Client, Port};
+use surefoot_types::MemoryStore;
+use surefoot_types::map::Cluster;
+use surefoot_types::store::{
     Answer, Assignment, Description, Failure, ListedRun, Op, Request, Row, Run, RunMark, Serial,
     Term,
 };
-use surefoot_store::{Client, Port};
 use surefoot_wire::{Epoch, ShardId};
 
 pub const CLUSTER: u64 = u64::MAX - 6;

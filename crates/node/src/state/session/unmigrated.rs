@@ -6,7 +6,7 @@ use surefoot_game::{CommandBytes, Game, Migrated, Zeroable};
 use surefoot_wire::Rejected;
 
 use super::Session;
-use crate::guard::Guard;
+use crate::game::guard::Guard;
 use crate::incident::{Call, Incident};
 use crate::state::format::Unmigrated;
 

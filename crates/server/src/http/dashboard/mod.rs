@@ -14,10 +14,12 @@ use serde::Serialize;
 use surefoot_node::counters::Durations;
 use surefoot_node::map::ServerId;
 
-use super::{Answer, Shared, cluster};
+use super::caller::Shared;
+use super::cluster;
 use crate::Metrics;
 use crate::api::ClusterStatus;
 use crate::hub::Hub;
+use crate::hub::problem::Answer;
 
 pub const FIGURES_PATH: &str = "/dashboard/figures";
 

@@ -4,9 +4,9 @@
 mod brittle;
 
 #[global_allocator]
-static ALLOCATOR: surefoot_server::Allocator = surefoot_server::Allocator;
+static ALLOCATOR: surefoot_cli::Allocator = surefoot_cli::Allocator;
 
 fn main() -> std::process::ExitCode {
     brittle::IS_SERVER.store(true, std::sync::atomic::Ordering::Relaxed);
-    surefoot_server::main::<brittle::Brittle>()
+    surefoot_cli::main::<brittle::Brittle>()
 }

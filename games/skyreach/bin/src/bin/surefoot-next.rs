@@ -1,8 +1,8 @@
 //! The server that the trials of a patch switch to.
 
 #[global_allocator]
-static ALLOCATOR: surefoot_server::Allocator = surefoot_server::Allocator;
+static ALLOCATOR: surefoot_cli::Allocator = surefoot_cli::Allocator;
 
 fn main() -> std::process::ExitCode {
-    surefoot_server::main::<skyreach_bin::next::Next>()
+    surefoot_cli::main::<skyreach_bin::next::Next>()
 }

@@ -1,0 +1,184 @@
+//! `surefoot merge-store`: gives the player store the writes that only another copy of it has.
+
+mod history;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use surefoot_coordinator::Coordinator;
+use surefoot_node::store::{Description, Failure};
+use surefoot_server::founding::forgotten_epoch;
+use surefoot_store::facts::Mirror;
+use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
+
+use self::history::{given_up_by_adoption, has_later_era, take_later_game};
+use super::say;
+use crate::config::StoreConfig;
+use crate::{Config, Secrets, Served};
+
+const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
+    clone of this cluster has written to that, add --same-history";
+const OTHER_WAY: &str = "nothing was done: the other copy has given up changes of facts, which this \
+    merge could bring back. Let the servers use that copy, and merge the player store into it";
+
+#[derive(Args)]
+pub struct Merge {
+    /// The other copy, in the form of `store.url`. It is only read, with the same secrets
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The certificate that signed the other copy's, if `store.ca` did not
+    #[arg(long, value_name = "FILE")]
+    from_ca: Option<PathBuf>,
+    /// The TOML file of any of the cluster's servers, which names the store to change
+    #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The file of secrets, unless the configuration names it
+    #[arg(long, env = "SUREFOOT_SECRETS", value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Override any key, such as store.url=postgres://...
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Your word that no clone of this cluster has written to the other copy, so the coordinator is not asked
+    #[arg(long)]
+    same_history: bool,
+    /// Do it. Without this, only list the shards
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Merge {
+    pub fn run<G: Served>(self) -> Result<()> {
+        let config = Config::load(self.config.as_deref(), &self.set)?;
+        let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
+        let is_own = ["sslmode=disable", "sslrootcert="].iter().any(|it| self.from.contains(it));
+        let needs_ca = self.from.starts_with("postgres") && !is_own;
+        let ca = self.from_ca.or(config.store.ca.clone().filter(|_| needs_ca));
+        let store = Client::new(&config.store, secrets.for_store())?;
+        let other = StoreConfig { url: self.from, ca, ..StoreConfig::default() };
+        let other = Client::new(&other, secrets.for_store()).context("bad --from")?;
+        let ours =
+            store.describe_saved()?.context("the player store is empty: restore a copy into it")?;
+        let theirs = other.describe().context("cannot read the other copy")?;
+        let theirs = theirs.context("the other copy is empty")?;
+        let later_game =
+            take_later_game::<G>(&config, (&store, &ours.cluster), (&other, &theirs.cluster))?;
+
+        let later = later_shards(&ours, &theirs);
+        let has_facts = theirs.facts_position > 0;
+        let facts = has_facts.then(|| LaterFacts::find(&store, &other, ours.cluster.id));
+        let facts = facts.transpose()?.filter(|it| it.mirror.lost() > 0);
+        let (has_news, mut given_up) = (!later.is_empty() || facts.is_some(), Vec::new());
+        if !has_news && !has_later_era(&ours, &theirs) {
+            return say("The other copy has no later write of any shard. Nothing was done.");
+        } else if !self.same_history {
+            let password = secrets.etcd_password.as_deref();
+            let coordinator =
+                Coordinator::connect(&config.coordinator, password).context(UNVOUCHED)?;
+            given_up = given_up_by_adoption(&coordinator, &ours, &theirs)?;
+            if has_news {
+                check_history(&coordinator, &theirs)?;
+            }
+        }
+        if !given_up.is_empty() {
+            let shards = Vec::from_iter(given_up.iter().map(|it| it.0.to_string())).join(" ");
+            say(&format!(
+                "The other copy has later writes of shards {shards}, which `adopt-store` has given up. Keep it."
+            ))?;
+            ensure!(has_news, "nothing was done: no merge undoes an adoption");
+        } else if !has_news {
+            return say(
+                "Nothing was done: the player store has begun a new era since the other copy. If a \
+                 loss was accepted for that, the other copy may be the only one with the writes \
+                 that were given up.",
+            );
+        }
+        if let Some(facts) = &facts {
+            say(&format!("The other copy has later changes of {} facts.", facts.mirror.lost()))?;
+        }
+        if !later.is_empty() {
+            say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
+            say("The player store takes those shards whole from there, and keeps its others.")?;
+        }
+        let in_new_era = list(later.iter().filter(|it| it.theirs.era > it.ours.era));
+        if !in_new_era.is_empty() {
+            say(&format!(
+                "Shards {in_new_era} have begun a new era there. If a loss was accepted for that, \
+                 the player store gives up the same writes: keep a dump of it."
+            ))?;
+        }
+        ensure!(self.yes, "nothing was done: add --yes to go on");
+
+        later_game.iter().try_for_each(|it| store.assign(it))?;
+        facts
+            .map_or(Ok(()), LaterFacts::take)
+            .context("not all facts were taken: run this again")?;
+        take(&store, &other, ours.cluster.id, &later)
+    }
+}
+
+/// The later revision of each fact in the two copies, as a server would hold them that had run on both.
+struct LaterFacts {
+    port: FactsPort,
+    cluster: u64,
+    mirror: Mirror,
+}
+
+impl LaterFacts {
+    fn find(store: &Client, other: &Client, cluster: u64) -> Result<LaterFacts> {
+        let (mut port, [mut ours, mut theirs]) = (FactsPort::new(store), <[Mirror; 2]>::default());
+        let read = FactsPort::new(other).catch_up(cluster, &mut theirs);
+        read.context("cannot read the other copy's facts")?;
+        port.catch_up(cluster, &mut ours)?;
+        let mut mirror = Mirror::borrowed(ours.may_take_from(&theirs).context(OTHER_WAY)?);
+        port.catch_up(cluster, &mut mirror)?;
+        Ok(LaterFacts { port, cluster, mirror })
+    }
+
+    fn take(mut self) -> Result<()> {
+        while self.mirror.lost() > 0 {
+            match self.port.append(self.mirror.repair(self.cluster)) {
+                Err(error) if error.failure == Failure::Superseded => {}
+                outcome => outcome?,
+            }
+            self.port.catch_up(self.cluster, &mut self.mirror)?;
+        }
+        say("The facts were taken.")
+    }
+}
+
+fn take(store: &Client, other: &Client, cluster: u64, later: &[LaterShard]) -> Result<()> {
+    let mut overtaken = Vec::new();
+    for &it in later {
+        let taken = store.take_shard(other, cluster, it);
+        if !taken
+            .with_context(|| format!("shard {} was not finished: run this again", it.shard.0))?
+        {
+            overtaken.push(it);
+        }
+    }
+    ensure!(
+        overtaken.is_empty(),
+        "shards {} changed in the player store meanwhile: run this again",
+        list(overtaken.iter())
+    );
+    say(&format!("{} shards were taken. See `surefoot status`.", later.len()))
+}
+
+/// A clone of the cluster counts its serials on from the same ones, so its store looks like a later copy.
+fn check_history(coordinator: &Coordinator, copy: &Description) -> Result<()> {
+    let (ours, runs) = coordinator.read(|map| (map.cluster.clone(), map.store_runs.clone()));
+    ensure!(ours.is_some_and(|it| it.id == copy.cluster.id), UNVOUCHED);
+    ensure!(
+        !copy.has_unlisted_mark(&runs),
+        "{UNVOUCHED}. It has writes that this cluster never made"
+    );
+    if let Some(shard) = forgotten_epoch(coordinator, copy) {
+        bail!("{UNVOUCHED}. A leader of shard {} that it never named has written there", shard.0);
+    }
+    Ok(())
+}
+
+fn list<'a>(shards: impl Iterator<Item = &'a LaterShard>) -> String {
+    Vec::from_iter(shards.map(|it| it.shard.0.to_string())).join(" ")
+}

@@ -1,0 +1,150 @@
+//! The cluster's status, for people.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use comfy_table::presets::NOTHING;
+use comfy_table::{CellAlignment, Table};
+use surefoot_node::status::{Condition, Exposure, Load, ServerStatus};
+use surefoot_server::hub::NO_DATE;
+use surefoot_server::hub::{members, stalls};
+use surefoot_server::process::unix_ms;
+
+use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
+
+const FAILOVERS_SHOWN: usize = 5;
+/// With fewer, one shard more or less makes too great a difference between two workers.
+const LEAST_SHARDS_PER_WORKER: usize = 4;
+
+pub fn describe(status: &ClusterStatus) -> String {
+    let ClusterStatus { game, game_version, world_seed, seen_by, .. } = status;
+    let title =
+        format!("{game} {game_version}, world {world_seed}, as server {} sees it", seen_by.0);
+    let mut lines = vec![title, String::new(), servers(status), String::new(), headline(status)];
+    if status.patching {
+        lines.push("The world is closed for a patch. If `patch` has been cut short, run it again: from the new build to go on, or from the old one to go back.".into());
+    }
+    lines.extend(members::describe(&status.servers));
+    if !status.coordinator_reachable {
+        lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
+    }
+    lines.extend(status.coordinator_trouble.iter().map(|why| format!("Because {why}.")));
+    lines.extend(undated(&status.servers));
+    lines.extend(store(&status.store));
+    if !status.is_served() {
+        lines.push("Shards that are not served may hold more players whom the store lacks.".into());
+    }
+    let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
+    for exposure in exposures {
+        let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
+        let failure = if matches!(exposure, Exposure::TooFewZones | Exposure::OneZone) {
+            "zone's loss"
+        } else {
+            "crash"
+        };
+        lines.push(format!("One {failure} could stop {count} shards: {}.", exposure.advice()));
+    }
+    let loads = status.servers.iter().flat_map(|it| &it.loads);
+    let workers = loads.filter(|it| it.condition == Condition::Fit).count();
+    lines.extend(too_few_shards(status.shards.len(), workers));
+    if status.is_stalled() || status.coordinator_in_doubt {
+        lines.extend(stalls::describe(&status.shards));
+        lines.push(stalls::remedy(&status.servers).into());
+    }
+    for failover in status.failovers.iter().rev().take(FAILOVERS_SHOWN) {
+        let ago_s = unix_ms().saturating_sub(failover.at_unix_ms) / 1_000;
+        let (shards, from, took_ms) = (failover.shards, failover.from.0, failover.took_ms);
+        lines.push(format!(
+            "{ago_s} s ago: {shards} shards of server {from} failed over, {took_ms} ms after the claim"
+        ));
+    }
+    lines.join("\n")
+}
+
+fn undated(servers: &[ServerStatus]) -> Option<String> {
+    let undated = servers.iter().filter(|it| it.loads.iter().any(|load| load.lacks_date));
+    let ids = Vec::from_iter(undated.map(|it| it.member.id.0.to_string())).join(", ");
+    (!ids.is_empty())
+        .then(|| format!("Servers {ids} admit nobody and begin no era, because {NO_DATE}."))
+}
+
+fn too_few_shards(shards: usize, workers: usize) -> Option<String> {
+    (shards < LEAST_SHARDS_PER_WORKER * workers).then(|| {
+        let usable_percent = 100 * shards / (shards.div_ceil(workers) * workers).max(1);
+        format!(
+            "{shards} shards are too few for {workers} workers, which can be {usable_percent}% used at best, and share a crash unevenly. See \"Shards\" in docs/capacity.md."
+        )
+    })
+}
+
+/// The whole cluster in one line.
+pub fn headline(status: &ClusterStatus) -> String {
+    let counts = HEALTH_NAMES.iter().filter_map(|&name| {
+        let count = status.shards.iter().filter(|it| health_name(&it.health) == name).count();
+        (count > 0).then(|| format!("{count} {name}"))
+    });
+    format!("{} sessions; shards: {}", status.sessions(), counts.collect::<Vec<_>>().join(", "))
+}
+
+/// So many players on each version of the game.
+pub fn by_version(counts: &BTreeMap<u32, u64>) -> String {
+    let each = Vec::from_iter(counts.iter().map(|(of, count)| format!("{count} on version {of}")));
+    if each.is_empty() { "none".into() } else { each.join(", ") }
+}
+
+fn store(store: &StoreStatus) -> Vec<String> {
+    let mut lines = vec![match &store.advice {
+        None if store.facts_trouble.is_some() => {
+            format!("The player store serves players. {} wait to be saved.", store.unsaved)
+        }
+        None => format!("The player store is ready. {} players wait to be saved.", store.unsaved),
+        Some(advice) => {
+            let servers: Vec<_> = store.found_by.iter().map(|it| it.0.to_string()).collect();
+            let (servers, unsaved) = (servers.join(", "), store.unsaved);
+            format!("For servers {servers}, {advice}. {unsaved} players wait to be saved.")
+        }
+    }];
+    let facts = store.facts_trouble.iter();
+    lines.extend(facts.map(|why| format!("The world's facts are in doubt: {why}.")));
+    if store.embedded {
+        lines.push("It is the embedded store, which is one copy and not for production.".into());
+    }
+    lines
+}
+
+fn servers(status: &ClusterStatus) -> String {
+    let mut table = Table::new();
+    let header = ["SERVER", "START", "WORKERS", "LEADS", "FOLLOWS", "SESSIONS", "LIMIT"];
+    table.load_preset(NOTHING).set_header(header.iter().chain(&[
+        "CONDITION",
+        "ZONE",
+        "ADMIN",
+        "BUILD",
+    ]));
+    for ServerStatus { member, loads, .. } in &status.servers {
+        let total = |part: fn(&Load) -> u32| loads.iter().map(|it| part(it) as usize).sum();
+        let leaders = status.shards.iter().filter_map(|it| it.leader);
+        let followers = status.shards.iter().flat_map(|it| &it.followers);
+        let numbers = [
+            member.id.0.into(),
+            member.incarnation.0 as usize,
+            loads.len(),
+            leaders.filter(|it| it.server == member.id).count(),
+            followers.filter(|it| it.server == member.id).count(),
+            total(|load| load.sessions),
+            total(|load| load.session_limit),
+        ];
+        let mut conditions: Vec<_> = loads.iter().map(|it| condition_name(it.condition)).collect();
+        conditions.sort();
+        conditions.dedup();
+        let words = [
+            conditions.join(", "),
+            member.zone.clone(),
+            member.admin.to_string(),
+            status.builds.get(&member.id).cloned().unwrap_or_default(),
+        ];
+        table.add_row(numbers.iter().map(ToString::to_string).chain(words));
+    }
+    let numeric = table.column_iter_mut().take(header.len());
+    numeric.for_each(|column| column.set_cell_alignment(CellAlignment::Right));
+    table.trim_fmt()
+}

@@ -1,0 +1,30 @@
+//! Making fillers, whatever they are due for.
+
+use std::ops::ControlFlow;
+
+use surefoot_game::Game;
+use surefoot_wire::Slot;
+
+use crate::counters::Count;
+use crate::serve::quarantine;
+use crate::serve::serving::Serving;
+
+/// Breaks if the game's code has failed, and the session is now in quarantine.
+#[cold]
+pub(in crate::serve) fn record_fillers<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    count: u64,
+) -> ControlFlow<()> {
+    for _ in 0..count {
+        match serving.player(slot).expect("a leader fills only what it holds").step(None) {
+            Ok(true) => serving.cx.io.count(Count::Fillers),
+            Ok(false) => break,
+            Err(incident) => {
+                quarantine::quarantine(serving, *incident);
+                return ControlFlow::Break(());
+            }
+        }
+    }
+    ControlFlow::Continue(())
+}

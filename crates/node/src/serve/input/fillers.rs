@@ -1,0 +1,201 @@
+//! What happens to sessions that send nothing: fillers, then rest.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, TICK, Time};
+use surefoot_wire::Slot;
+use surefoot_wire::notice::Notice;
+
+use super::awaiting_lease;
+use super::client_path::COMPLAINT_LIFE;
+use super::filler_steps::record_fillers;
+use super::path;
+use super::reply::reply_unasked;
+use super::sweep::SWEEP_TICKS;
+use crate::health::vitals::FILLER_HOLD;
+use crate::serve::login::handshake;
+use crate::serve::serving::Serving;
+use crate::state::entry::Change;
+use crate::state::session::{HEAD_START, MAX_CREDIT};
+use crate::tuning::FILLERS_WHILE_HELD;
+
+/// A sweep fetches so many sessions from memory together.
+const SWEEP_GROUP: usize = 32;
+/// No session trails real time by more ticks than this, so nobody can hang in mid-air.
+const MOST_LAG: u64 = 50;
+/// Unspent credit beyond this is spent on fillers. The head start is credit, but no time that the
+/// player has let pass.
+const GRACE: u64 = HEAD_START + MOST_LAG;
+/// A session with no more credit than this can be left alone until the next sweep.
+const GRACE_UNTIL_SWEPT: u64 = GRACE - SWEEP_TICKS as u64;
+/// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
+/// that can be banked would be lost, and with it the player's time, so this leaves two sweeps' room.
+const GRACE_WHEN_HELD: u64 = MAX_CREDIT - 10;
+/// A long outage fills every bank. Clients then have this long to deliver the inputs that they kept.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
+/// A client that is silent for this long has gone.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Time passes for this long after a goodbye.
+const LINGER: Duration = Duration::from_secs(1);
+/// A client tries the direct path several times within this. One that is carried for longer cannot
+/// reach us, and a worker that most of its players cannot reach should not lead.
+const BRIEF_DETOUR: Duration = Duration::from_millis(600);
+
+/// Called about once a tick.
+pub fn sweep<G: Game>(serving: &mut Serving<G>) {
+    let now = serving.cx.env.now;
+    if serving.is_stalled() {
+        // The silence is ours, not the players'.
+        serving.players.sweep.hold_fillers(now);
+        serving.players.census.carried = 0;
+        return;
+    }
+    serving.players.sweep.begin_tick(now);
+    // A client sets its pace by the credit in its first state. On a quiet shard that would lag.
+    if !serving.players.awaiting_lease.is_empty() {
+        serving.replica.record_clock(serving.cx);
+    }
+    let slots = serving.players.locals.len();
+    // Players whom a worker has no time to hear are due fillers, which would take more of its time.
+    let mut budget = FILLERS_WHILE_HELD + if holds_fillers(serving) { 0 } else { 2 * slots as u64 };
+    budget = budget.saturating_sub(fill_nearly_due(serving));
+    let part = serving.players.sweep.part(slots);
+    for at in part.clone() {
+        if (at - part.start).is_multiple_of(SWEEP_GROUP) {
+            (at..part.end)
+                .take(SWEEP_GROUP)
+                .for_each(|at| serving.players.prefetch_visit(serving.replica, Slot(at as u16)));
+        }
+        budget = budget.saturating_sub(visit(serving, Slot(at as u16)));
+        serving.players.sweep.note_visit(at);
+        if budget == 0 {
+            break;
+        }
+    }
+    if let Some(census) = serving.players.sweep.end_tick(slots) {
+        serving.players.census = census;
+    }
+}
+
+/// Counts a session, and fills or rests it if that is due. Returns how many fillers that took.
+fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) -> u64 {
+    let now = serving.cx.env.now;
+    let Some(session) = serving.replica.sessions.get(slot).filter(|it| it.playing) else {
+        return 0;
+    };
+    // It may have had its carrier since before this worker led the shard.
+    let carrier = session.connection.and_then(|it| it.address.carrier);
+    let inherited = carrier.filter(|it| *it != serving.cx.env.me.worker);
+    let inherited_for = inherited.map(|_| serving.players.sweep.served_for(now));
+    let (local, census) =
+        (&serving.players.locals[usize::from(slot.0)], serving.players.sweep.census());
+    let (silence, is_connected) = (local.hot.silence(now), session.connection.is_some());
+    let complained = local.path.has_complained(now);
+    census.playing += 1;
+    census.leaving += u32::from(!is_connected);
+    let is_heard = silence < COMPLAINT_LIFE;
+    let carried_for = local.path.carried_for(now).or(inherited_for);
+    census.heard += u32::from(is_heard);
+    census.carried += u32::from(is_heard && carried_for > Some(BRIEF_DETOUR));
+    if local.path.is_vouch_due(now) {
+        path::vouch(serving, slot);
+    }
+    serving.replica.record_clock(serving.cx);
+    // A player who has said goodbye has no inputs waiting in our queues.
+    // One who complains is still there, and only its complaints can bring it help.
+    let has_gone = match is_connected {
+        true => silence > TIMEOUT && !complained && would_have_heard(serving),
+        false => silence > LINGER,
+    };
+    if has_gone {
+        // A rest forgives no time, or each one would add a grace to the last.
+        let fillers = fill(serving, slot, 0);
+        let (cx, session) = (&serving.cx, serving.session(slot));
+        if cx.env.guard.has_time_for(session.id) && !cx.command_runs.holds_up(session) {
+            awaiting_lease::answer_before_rest(serving, slot);
+            handshake::close(serving, slot, Change::Rest);
+        }
+        fillers
+    } else {
+        let grace = grace(serving, silence);
+        let fillers = fill(serving, slot, grace);
+        let credit = serving.session(slot).credit(serving.replica.sessions.clock);
+        if grace == GRACE && credit > GRACE_UNTIL_SWEPT {
+            serving.players.sweep.watch(slot);
+        }
+        fillers
+    }
+}
+
+/// A filler that came sooner could displace an input that is not half a second late, and one that
+/// waited for the next sweep would let the session trail by more. Returns how many it made.
+fn fill_nearly_due<G: Game>(serving: &mut Serving<G>) -> u64 {
+    let mut fillers = 0;
+    for index in 0.. {
+        let Some(slot) = serving.players.sweep.watched(index) else { break };
+        if serving.replica.sessions.get(slot).is_some_and(|it| it.playing) {
+            serving.replica.record_clock(serving.cx);
+            let silence = serving.players.local(slot).hot.silence(serving.cx.env.now);
+            fillers += fill(serving, slot, grace(serving, silence).max(GRACE));
+        }
+    }
+    serving.players.sweep.age_watched();
+    fillers
+}
+
+fn holds_fillers<G: Game>(serving: &Serving<G>) -> bool {
+    let now = serving.cx.env.now;
+    serving.players.sweep.holds_fillers(now) || now < serving.cx.vitals.fillers_held_until
+}
+
+/// Whether a client that has long been silent must have gone. An overload is no excuse while others
+/// are heard: no queue holds a packet for so long, and the fillers of the departed would prolong it.
+fn would_have_heard<G: Game>(serving: &Serving<G>) -> bool {
+    let is_served = serving.players.sweep.served_for(serving.cx.env.now) >= FILLER_HOLD;
+    !holds_fillers(serving) || (is_served && serving.cx.vitals.hears_players)
+}
+
+/// How much credit a session may leave unspent.
+fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
+    let controller = &serving.cx.vitals.controller;
+    let after_outage = |ended: Time| serving.cx.env.now - ended < CATCH_UP_WITHIN;
+    if holds_fillers(serving) {
+        let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
+        if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
+    } else if controller.slowdown() > 0 || (!controller.is_calm() && silence < FILLER_HOLD) {
+        // Its queue, and the slower pace that it has asked for, use up grace that a poor link needs.
+        // The level swings while a shortage lasts, and the inputs on their way must outlive that.
+        GRACE_WHEN_HELD
+    } else if silence > TICK * MOST_LAG as u32 {
+        GRACE_UNTIL_SWEPT
+    } else {
+        GRACE
+    }
+}
+
+/// Spends on fillers all of the session's credit but `grace`, and returns how many.
+fn fill<G: Game>(serving: &mut Serving<G>, slot: Slot, grace: u64) -> u64 {
+    let overdue =
+        serving.session(slot).credit(serving.replica.sessions.clock).saturating_sub(grace);
+    if overdue > 0 {
+        _ = record_fillers(serving, slot, overdue);
+        // A client that cannot reach us would take these states for answers, and stop complaining.
+        let (now, local) = (serving.cx.env.now, serving.local(slot));
+        if local.hot.silence(now) < COMPLAINT_LIFE {
+            reply_unasked(serving, slot);
+        } else if local.path.has_complained(now) {
+            return overdue;
+        } else if serving.session(slot).connection.is_some() {
+            awaiting_lease::add(serving, slot);
+        }
+        // A client that missed the takeover still writes to the old leader, and since it hears
+        // these states it will not go looking.
+        if !serving.local(slot).hot.knows_leader()
+            && let Some(connection) = serving.session(slot).connection
+        {
+            let route = Notice::Route(serving.route_for(connection.address));
+            serving.notify_when_committed(Some(connection), &route);
+        }
+    }
+    overdue
+}

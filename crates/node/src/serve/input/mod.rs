@@ -1,0 +1,15 @@
+//! The main job: from a player's packet, or its silence, to a reply that waits for its commit.
+
+pub mod awaiting_lease;
+pub mod client_path;
+pub mod filler_steps;
+pub mod fillers;
+pub mod hot_session;
+pub mod inputs;
+pub mod lead;
+pub mod path;
+pub mod pending;
+pub mod player;
+pub mod reply;
+pub mod sweep;
+pub mod unconfirmed;

@@ -1,0 +1,64 @@
+//! One player, borrowed with all that its steps and its reply touch.
+
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Blocks, Game};
+use surefoot_wire::{Epoch, steps};
+
+use super::pending::PendingReplies;
+use super::unconfirmed::Unconfirmed;
+use crate::context::Context;
+use crate::incident::{Call, Incident};
+use crate::replica::local::Stepper;
+use crate::serve::local_session::LocalSession;
+
+pub(in crate::serve) struct Player<'a, G: Game> {
+    pub stepper: Stepper<'a, G>,
+    pub local: &'a mut LocalSession,
+    pub pending: &'a mut PendingReplies,
+    pub epoch: Epoch,
+    /// See [`crate::io::outbox::Outbox::command_lists`].
+    pub lists_commands: bool,
+    pub cx: &'a mut Context<G>,
+}
+
+impl<G: Game> Player<'_, G> {
+    /// Logs an input, or else a filler, and notes what it changed for the next reply.
+    ///
+    /// Returns false, and makes no step, if the session's steps or commands are costly and have had
+    /// their share of this pass. After an error the session must be quarantined.
+    #[inline(always)]
+    pub fn step(&mut self, input: Option<&G::Input>) -> Result<bool, Box<Incident>> {
+        if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
+            return Ok(false);
+        }
+        let world_updates = self.stepper.world_updates(&self.cx.env.game);
+        let Some(blocks) = self.stepper.step(self.cx, input)? else { return Ok(false) };
+        if self.stepper.world_updates(&self.cx.env.game) != world_updates {
+            self.local.hot.note_unpredictable(self.stepper.session.tick);
+        }
+        self.note_step(blocks).map(|()| true)
+    }
+
+    /// Notes the step that the session has just made, which changed only `blocks`. It uses up
+    /// `cx.before_step`. After an error, replies are whole.
+    #[inline(always)]
+    fn note_step(&mut self, blocks: Blocks) -> Result<(), Box<Incident>> {
+        let (cx, session, hot) = (&mut *self.cx, &*self.stepper.session, &mut self.local.hot);
+        let (before, after) = (&mut cx.before_step.0, &session.state);
+        match hot.unconfirmed() {
+            Unconfirmed::Untracked => {}
+            Unconfirmed::Bytes(bytes) => bytes.note(blocks, bytes_of(before), bytes_of(after)),
+            Unconfirmed::Steps(codes) => {
+                let code = &mut cx.step_code;
+                let encode =
+                    || steps::encode::<G>(blocks, bytes_of_mut(before), bytes_of(after), code);
+                if let Err(incident) = cx.env.guard.run(session.id, Call::Step, encode) {
+                    *hot.unconfirmed() = Unconfirmed::Untracked;
+                    return Err(incident);
+                }
+                codes.push(code, size_of::<G::State>());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! Telling a client its state.
+
+use std::time::Duration;
+
+use surefoot_game::Game;
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_wire::state::{Account, Downlink, Outgoing, Payload};
+use surefoot_wire::{MAX_PACKET_BYTES, Slot, parts};
+
+use super::client_path::ClientPath;
+use super::hot_session::HotSession;
+use super::player::Player;
+use crate::context::Context;
+use crate::counters::{Count, Dropped};
+use crate::health::controller::Controller;
+use crate::io::outbox::CommandList;
+use crate::replica::local::Stepper;
+use crate::serve::serving::Serving;
+use crate::serve::store::reads::Found;
+use crate::settings::Replies;
+use crate::state::session::{Connection, Session};
+use crate::time::interval::Interval;
+
+/// Beyond their own shares, all of a leader's carried sessions together get half a megabyte a second.
+const CARRIED_SURPLUS_BYTE_COST: Duration = Duration::from_micros(2);
+
+/// Encrypts the session's state for its client, and holds it until the log so far is committed.
+pub(in crate::serve) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    reply_to(serving, slot, false);
+}
+
+/// Encrypts the state with which a silent client's connection is about to be closed, and holds it
+/// until the lease has been renewed too.
+pub(in crate::serve) fn reply_in_farewell<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    serving.cx.renewal.await_renewal(serving.cx.env.now);
+    reply_to(serving, slot, true);
+}
+
+#[cold]
+fn reply_to<G: Game>(serving: &mut Serving<G>, slot: Slot, is_farewell: bool) {
+    if let Some(mut player) = serving.player(slot) {
+        write(&mut player, None, is_farewell);
+    }
+}
+
+/// Makes every reply. `spare` is for one that answers inputs.
+#[inline(always)]
+pub(in crate::serve) fn write<G: Game>(
+    player: &mut Player<G>,
+    spare: Option<i64>,
+    is_farewell: bool,
+) {
+    let Player { stepper, local, pending, cx, epoch, .. } = player;
+    let (session, hot) = (&*stepper.session, &mut local.hot);
+    if hot.awaits_lease() {
+        return;
+    }
+    let (Some(connection), Some(number)) = (&session.connection, hot.next_packet_number()) else {
+        return;
+    };
+    *hot.reply_timer() = Interval::since(cx.env.now);
+    let tick = session.tick;
+    let (key, until) = (&connection.key, stepper.log_end());
+    let policy = (cx.env.settings.replies, &cx.vitals.controller);
+    let bytes = pending.packet(
+        (cx.env.now, &mut cx.replies),
+        until,
+        &connection.address,
+        #[inline(always)]
+        |out, unencrypted| {
+            let mut news = None;
+            let reply = outgoing(policy, stepper, hot, spare, &mut news);
+            if hot.can_expand(tick) && reply.fits_short_header() {
+                reply.write_short_unencrypted(key, *epoch, out, unencrypted);
+            } else {
+                // Passed to this call, the first would have to be in memory, and not in registers.
+                std::hint::cold_path();
+                outgoing(policy, stepper, hot, spare, &mut None)
+                    .write(Downlink { key, epoch: *epoch, number }, out);
+            }
+        },
+    );
+    // An ordinary reply is written in place and costs nothing more. Any other is taken back.
+    if (bytes > MAX_PACKET_BYTES || is_farewell || connection.address.carrier.is_some())
+        && !requeue(player, number, is_farewell)
+    {
+        // It never leaves, so the next reply must tell all that this one would have.
+        player.cx.io.counters.dropped[Dropped::CarriedTooMuch] += 1;
+        return;
+    }
+    player.local.hot.note_reply(tick);
+    player.cx.io.count(Count::Replies);
+    if player.lists_commands {
+        player.pending.command_list(until, command_list(player.stepper.session));
+    }
+}
+
+/// What a reply says. `news` is room for what the last one lacked.
+#[inline(always)]
+fn outgoing<'a, G: Game>(
+    (replies, controller): (Replies, &Controller),
+    stepper: &'a Stepper<G>,
+    hot: &'a HotSession,
+    spare: Option<i64>,
+    news: &'a mut Option<Payload<'a>>,
+) -> Outgoing<'a> {
+    let Session { tick, fillers, digest, ref marks, ref state, .. } = *stepper.session;
+    // A digest is the shortest reply, however many steps it answers.
+    let send_every = controller.send_every(stepper.slot);
+    let replies = match replies {
+        Replies::Delta if send_every > 1 => Replies::Digest,
+        chosen => chosen,
+    };
+    let spare = spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
+    let (credit, skipped_ticks) = (stepper.credit() as u8, send_every - 1);
+    Outgoing {
+        account: Account { tick, fillers, credit, spare, skipped_ticks },
+        marks,
+        state: bytes_of(state),
+        payload: hot.payload(replies, (tick, digest, !marks.is_empty()), news),
+    }
+}
+
+/// Takes back the reply that has just been made, and queues its parts. Returns false if there is
+/// no room for them on the way through a follower.
+#[cold]
+fn requeue<G: Game>(player: &mut Player<G>, number: u32, is_farewell: bool) -> bool {
+    let Player { stepper, local, pending, cx, epoch, .. } = player;
+    let Connection { key, address, .. } = stepper.session.connection.expect("it has a reply");
+    let downlink = Downlink { key: &key, epoch: *epoch, number };
+    let packets = parts::packets_for(pending.take_last_packet(&mut cx.replies), downlink);
+    let (now, end) = (cx.env.now, stepper.log_end());
+    let bytes = packets.iter().map(|packet| packet.len() as u32).sum();
+    if is_farewell {
+        packets
+            .into_iter()
+            .for_each(|it| pending.farewell((end, now), (stepper.session.id, address), it));
+    } else if address.carrier.is_none() || take_room_for_reply(cx, &mut local.path, bytes) {
+        packets.iter().for_each(|it| {
+            _ = pending.packet((now, &mut cx.replies), end, &address, |out, _| out.extend(it))
+        });
+    } else {
+        return false;
+    }
+    true
+}
+
+/// Whether a reply of so many bytes may go by way of a follower, which then counts as done.
+/// A cheat can have whole states for the asking, and the log shares that link too.
+fn take_room_for_reply<G: Game>(cx: &mut Context<G>, path: &mut ClientPath, bytes: u32) -> bool {
+    path.take_carried_share(cx.env.now, bytes)
+        || cx.budget.carried_replies.take(cx.env.now, CARRIED_SURPLUS_BYTE_COST * bytes)
+}
+
+/// Only the answer to a packet tells a client how far behind it is, so this does not delay one.
+pub(in crate::serve) fn reply_unasked<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let timer = *serving.local(slot).hot.reply_timer();
+    reply(serving, slot);
+    *serving.local(slot).hot.reply_timer() = timer;
+}
+
+/// Says which commands the session's present state has, if the worker's caller wants to know.
+#[inline]
+pub(in crate::serve) fn list_commands<G: Game>(serving: &mut Serving<G>, found: &Found<G>) {
+    if serving.out.command_lists.is_some() {
+        let list = command_list(serving.session_of(found));
+        serving.players.pending.command_list(serving.replica.log.end(), list);
+    }
+}
+
+#[cold]
+fn command_list<G: Game>(session: &Session<G>) -> CommandList {
+    let log = session.commands().cloned().unwrap_or_default();
+    CommandList { session: session.id, tick: session.tick, log }
+}

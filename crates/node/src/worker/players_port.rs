@@ -1,0 +1,205 @@
+//! Between the players' socket and the [`Worker`]. A direct player's datagram passes straight
+//! through. A relay's bundles are opened on the way in, and made on the way out, so the worker sees
+//! a relayed player as just another address.
+
+use std::net::SocketAddr;
+
+use surefoot_game::{Game, Time};
+use surefoot_wire::bundle::map::{Answer, ClusterInfo, GROUPS, Query, digest};
+use surefoot_wire::bundle::{Bundler, Contents, Direction, Unbundler, Unopened};
+use surefoot_wire::{Entropy, Keyring, Kind, MAX_PACKET_BYTES, assert_fits};
+
+use crate::counters::Dropped;
+use crate::io::outbox::{Datagrams, Outbox, PlayerAddress};
+use crate::worker::{PlayerPacket, Worker};
+
+/// One query draws no further group once it has drawn this many routes.
+const ROUTES_PER_QUERY: usize = 512;
+/// The most packets that the worker is given at once. It visits each shard once for each batch.
+const BATCH_PACKETS: usize = 1_024;
+
+/// Takes all that arrives at the players' port, and all that leaves by it.
+pub struct PlayersPort {
+    /// `None` while there is no relay secret.
+    ends: Option<(Unbundler, Bundler)>,
+    /// Answers about the map, which belong to no player.
+    answers: Datagrams<SocketAddr>,
+    entropy: Entropy,
+    bundles_opened: u64,
+}
+
+impl PlayersPort {
+    /// Without keys, every bundle is dropped. Outside a simulation, `random_seed` must come from
+    /// the operating system.
+    pub fn new(keys: Option<Keyring>, random_seed: [u8; 32]) -> PlayersPort {
+        let entropy = Entropy::new(random_seed);
+        let mut port =
+            PlayersPort { ends: None, answers: Datagrams::default(), entropy, bundles_opened: 0 };
+        port.set_keys(keys);
+        port
+    }
+
+    /// Replaces the keys.
+    pub fn set_keys(&mut self, keys: Option<Keyring>) {
+        match (&mut self.ends, keys) {
+            (_, None) => self.ends = None,
+            (Some((unbundler, bundler)), Some(keys)) => {
+                unbundler.set_keys(keys.clone());
+                bundler.set_keys(keys);
+            }
+            (None, Some(keys)) => {
+                let entropy = Entropy::new(self.entropy.bytes());
+                let bundler = Bundler::new(Direction::Down, keys.clone(), entropy);
+                self.ends = Some((Unbundler::new(Direction::Up, keys), bundler));
+            }
+        }
+    }
+
+    /// Gives `worker` the players' own datagrams, and each packet of the bundles, in order.
+    pub fn receive<'a, G: Game>(
+        &mut self,
+        worker: &mut Worker<G>,
+        now: Time,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
+        out: &mut Outbox,
+    ) {
+        let mut datagrams = datagrams.into_iter().peekable();
+        if datagrams.peek().is_some() {
+            worker.note_reached(now);
+        }
+        let mut batch = Vec::with_capacity(BATCH_PACKETS);
+        let mut add = |worker: &mut Worker<G>, from, bytes| {
+            if batch.len() == BATCH_PACKETS {
+                worker.handle_players(now, &mut batch, out);
+                batch.clear();
+            }
+            batch.push(PlayerPacket { from, bytes });
+        };
+        for (socket, datagram) in datagrams {
+            let taken = match Kind::of(datagram) {
+                Ok(Kind::BundleUp) => self.open(now, socket, datagram).and_then(|contents| {
+                    let mut query = None;
+                    for (connection_id, packet) in contents {
+                        match connection_id {
+                            Some(_) => add(
+                                worker,
+                                PlayerAddress { connection_id, ..socket.into() },
+                                packet,
+                            ),
+                            None => query = Some(packet),
+                        }
+                    }
+                    if let Some(query) = query {
+                        self.answer(worker, socket, &Query::read(query)?);
+                    }
+                    Ok(())
+                }),
+                _ if datagram.len() > MAX_PACKET_BYTES => Err(Dropped::Malformed),
+                _ => {
+                    add(worker, socket.into(), datagram);
+                    Ok(())
+                }
+            };
+            taken.unwrap_or_else(|why| worker.count_drops(why, 1));
+        }
+        worker.handle_players(now, &mut batch, out);
+    }
+
+    /// Gives `worker` one datagram, and says whether that proves its sender to be at `from`. What it
+    /// draws for that address at once goes to `answer`, in place of `out`.
+    pub fn receive_alone<G: Game>(
+        &mut self,
+        worker: &mut Worker<G>,
+        now: Time,
+        (from, datagram): (SocketAddr, &mut [u8]),
+        out: &mut Outbox,
+        mut answer: impl FnMut(&[u8]),
+    ) -> bool {
+        worker.note_reached(now);
+        let (earlier, opened) = (std::mem::take(&mut out.to_players), self.bundles_opened);
+        let is_proof =
+            if Kind::of(datagram) == Ok(Kind::BundleUp) || datagram.len() > MAX_PACKET_BYTES {
+                self.receive(worker, now, [(from, datagram)], out);
+                self.bundles_opened > opened
+            } else {
+                worker.handle_and_judge(now, from.into(), datagram, out)
+            };
+        for (to, packet) in std::mem::replace(&mut out.to_players, earlier).iter() {
+            match to == from.into() {
+                true => answer(packet),
+                false => out.to_players.push(to, |out| out.extend_from_slice(packet)),
+            }
+        }
+        is_proof
+    }
+
+    /// Opens a relay's bundle, and keeps the way back to that relay open.
+    fn open<'a>(
+        &mut self,
+        now: Time,
+        relay: SocketAddr,
+        bundle: &'a mut [u8],
+    ) -> Result<Contents<'a>, Dropped> {
+        let (unbundler, bundler) = self.ends.as_mut().ok_or(Dropped::Forged)?;
+        let contents = unbundler.open(now, bundle).map_err(|why| match why {
+            Unopened::Rejected(rejected) => rejected.into(),
+            Unopened::Replayed => Dropped::Replayed,
+        })?;
+        bundler.open_lane(now, relay, contents.shape);
+        self.bundles_opened += 1;
+        Ok(contents)
+    }
+
+    fn answer<G: Game>(&mut self, worker: &Worker<G>, to: SocketAddr, query: &Query) {
+        let (cluster, relay) = (worker.cluster(), SocketAddr::new(to.ip(), 0));
+        let cluster_info = ClusterInfo { cluster: cluster.id, shards: cluster.shards, relay };
+        let mut routes = Vec::new();
+        if query.cluster_info == Some(cluster_info) {
+            let ours = digest(worker.versions().map(|version| version.0));
+            for group in (0..GROUPS).filter(|&group| ours[group] > query.digest[group]) {
+                if routes.len() < ROUTES_PER_QUERY {
+                    let shards = (group as u16..cluster.shards).step_by(GROUPS);
+                    routes.extend(shards.filter_map(|shard| worker.route(shard)));
+                }
+            }
+        }
+        loop {
+            let some = routes.split_off(routes.len().saturating_sub(Answer::MAX_ROUTES));
+            self.answers.push(to, |out| Answer { cluster_info, routes: some }.write(out));
+            if routes.is_empty() {
+                break;
+            }
+        }
+    }
+
+    /// Hands `send` the direct players' packets, and the bundles that are full or due. A packet
+    /// for a relay that has not been heard from lately is dropped.
+    #[inline]
+    pub fn send(
+        &mut self,
+        now: Time,
+        packets: &Datagrams<PlayerAddress>,
+        mut send: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        for (to, packet) in packets.iter() {
+            assert_fits(packet.len());
+            match (to.connection_id, &mut self.ends) {
+                (None, _) => send(to.socket, packet),
+                (_, Some((_, bundler))) => {
+                    _ = bundler.push(to.socket, to.connection_id, packet, &mut send)
+                }
+                (_, None) => {}
+            }
+        }
+        if let Some((_, bundler)) = &mut self.ends {
+            self.answers.iter().for_each(|(to, it)| _ = bundler.push(to, None, it, &mut send));
+            bundler.flush(now, &mut send);
+        }
+        self.answers.clear();
+    }
+
+    /// When [`PlayersPort::send`] must next be called, if a bundle is waiting.
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.ends.as_ref()?.1.next_deadline()
+    }
+}

@@ -1,0 +1,127 @@
+//! Piecing failovers together from changes to the shard map, for the status and the log.
+//!
+//! The map does not say why a shard moved, so we ask how its old leader is. One that is back
+//! within about a second is missed here; `surefoot_failovers_total` counts those too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use surefoot_coordinator::Record;
+use surefoot_node::map::{Incarnation, Peer, Placement, ReplicaSet, ServerId};
+use surefoot_node::status::{Condition, ServerStatus};
+use surefoot_wire::ShardId;
+use tokio::sync::mpsc::unbounded_channel;
+
+use super::failovers::Move;
+use crate::hub::Hub;
+
+/// Gossip takes this long to agree that a silent worker is down, and longer on a busy machine.
+const JUDGE_AFTER: Duration = Duration::from_millis(1_300);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// So many rounds of a dead worker's gossip may still have been on their way.
+const ROUNDS_UNDER_WAY: u64 = 6;
+
+/// A worker's condition, and the round of its gossip that told of it.
+type News = (Condition, u64);
+
+/// Enough of the map as it was to tell what a change means.
+#[derive(Default)]
+struct History {
+    incarnations: BTreeMap<ServerId, Incarnation>,
+    /// Each shard's replica set, and when the shard was claimed from it.
+    replica_sets: BTreeMap<ShardId, (ReplicaSet, Option<u64>)>,
+}
+
+impl History {
+    fn update(&mut self, now: u64, record: Record) -> Option<Move> {
+        if let Record::Member(member) = &record {
+            self.incarnations.insert(member.id, member.incarnation);
+        }
+        let Record::Placement(shard, _, Placement { active: Some(replica_set), claim, .. }) =
+            record
+        else {
+            return None;
+        };
+        let leader = replica_set.leader;
+        let before = self.replica_sets.remove(&shard);
+        let claimed_unix_ms = before.as_ref().and_then(|(_, claimed)| *claimed).unwrap_or(now);
+        self.replica_sets.insert(shard, (replica_set, claim.map(|_| claimed_unix_ms)));
+        let (old, _) = before.filter(|(old, _)| old.leader != leader)?;
+        // A replica set of which nobody is left was restarted, with the whole cluster.
+        let remains = |it: Peer| self.incarnations.get(&it.worker.server) == Some(&it.incarnation);
+        let moved = Move { from: old.leader, claimed_unix_ms, done_unix_ms: now };
+        old.members().any(remains).then_some(moved)
+    }
+}
+
+/// Runs for as long as the server does.
+pub async fn track(hub: Arc<Hub>) {
+    let (sender, mut moves) = unbounded_channel();
+    let mut history = History::default();
+    let dating = hub.clone();
+    hub.coordinator.subscribe(move |record| {
+        history.update(dating.shown_unix_ms(), record).map(|moved| sender.send(moved));
+    });
+    let mut batch = Vec::new();
+    while moves.recv_many(&mut batch, usize::MAX).await > 0 {
+        tokio::spawn(judge(hub.clone(), std::mem::take(&mut batch)));
+    }
+}
+
+/// What is known at once may be older than the move: a server that has just started, and handed a
+/// shard over for balance, still seems unfit. So the first look only excuses the servers that are
+/// draining, which may be gone by the second.
+async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
+    let before = look(&hub).await;
+    moves.retain(|moved| news(&before, moved.from).0 != Condition::Draining);
+    tokio::time::sleep(JUDGE_AFTER).await;
+    while !moves.is_empty() {
+        let servers = look(&hub).await;
+        let verdict = |moved: &Move| failed(news(&before, moved.from), news(&servers, moved.from));
+        for moved in moves.extract_if(.., |moved| verdict(moved).is_some()) {
+            if verdict(&moved) == Some(true) {
+                hub.failovers.add(moved);
+            }
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn look(hub: &Hub) -> Arc<[ServerStatus]> {
+    loop {
+        match hub.recent_servers().await {
+            Some(servers) => return servers,
+            None => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+/// Whether an old leader had failed. That it seems fit means nothing until it is heard of again.
+fn failed((_, before): News, (condition, round): News) -> Option<bool> {
+    match condition {
+        Condition::Fit => (round > before + ROUNDS_UNDER_WAY).then_some(false),
+        other => Some(other != Condition::Draining),
+    }
+}
+
+fn news(servers: &[ServerStatus], leader: Peer) -> News {
+    let index = usize::from(leader.worker.index);
+    let server = servers.iter().find(|it| it.member.id == leader.worker.server);
+    let server = server.filter(|it| it.member.incarnation == leader.incarnation);
+    let news = server.and_then(|it| Some((it.loads.get(index)?.condition, *it.rounds.get(index)?)));
+    news.unwrap_or((Condition::Down, 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_gossip_is_slow_to_give_up_is_not_taken_for_one_that_handed_over() {
+        let before = (Condition::Fit, 50);
+        assert_eq!(failed(before, (Condition::Fit, 52)), None);
+        assert_eq!(failed(before, (Condition::Down, 52)), Some(true));
+        assert_eq!(failed(before, (Condition::Fit, 63)), Some(false));
+    }
+}

@@ -1,0 +1,48 @@
+//! The recent failovers, as the status lists them.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use surefoot_node::map::Peer;
+
+use crate::api::Failover;
+
+const REMEMBERED: usize = 32;
+/// Shards that leave one server this close together are one failover.
+const SAME_FAILOVER_MS: u64 = 2_000;
+
+#[derive(Default)]
+pub struct Failovers(Mutex<VecDeque<Failover>>);
+
+/// A shard that has changed leaders.
+pub struct Move {
+    pub from: Peer,
+    pub claimed_unix_ms: u64,
+    pub done_unix_ms: u64,
+}
+
+impl Failovers {
+    pub fn recent(&self) -> Vec<Failover> {
+        self.0.lock().iter().cloned().collect()
+    }
+
+    pub fn add(&self, Move { from, claimed_unix_ms, done_unix_ms }: Move) {
+        let (from, mut recent) = (from.worker.server, self.0.lock());
+        let ongoing = recent.iter_mut().rfind(|it| {
+            it.from == from && claimed_unix_ms < it.at_unix_ms + it.took_ms + SAME_FAILOVER_MS
+        });
+        if let Some(failover) = ongoing {
+            let ended_unix_ms = done_unix_ms.max(failover.at_unix_ms + failover.took_ms);
+            failover.shards += 1;
+            failover.at_unix_ms = failover.at_unix_ms.min(claimed_unix_ms);
+            failover.took_ms = ended_unix_ms - failover.at_unix_ms;
+            return;
+        }
+        tracing::warn!(from = from.0, "a server's shards are failing over");
+        if recent.len() == REMEMBERED {
+            recent.pop_front();
+        }
+        let took_ms = done_unix_ms.saturating_sub(claimed_unix_ms);
+        recent.push_back(Failover { at_unix_ms: claimed_unix_ms, from, shards: 1, took_ms });
+    }
+}

@@ -1,0 +1,187 @@
+//! Opens each worker's sockets and disk, and says clearly why if it cannot.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use surefoot_disk::{Disk, Options};
+use surefoot_net::thread::allowed_cores;
+use surefoot_net::{Endpoint, SocketOptions, UdpEndpoint, XdpInterface};
+use surefoot_node::disk::Recovered;
+use surefoot_node::map::{Cluster, ServerId, WorkerId};
+use surefoot_node::settings::Saved;
+use surefoot_wire::bundle::{LEAST_RUN_BYTES, MAX_BUNDLE_BYTES};
+
+use crate::Config;
+use crate::config::{Io, Listen};
+use crate::process::OPENING_THREAD;
+use crate::worker::Devices;
+use crate::worker::disks::SharedDisk;
+
+const OF_CLUSTER: &str = " of cluster ";
+
+/// Most of a second at full load. Clients that wait in a queue send fewer packets, which drains it,
+/// while a packet that is dropped leaves a gap that takes a round trip and more packets to fill.
+const PLAYER_QUEUE_BYTES: usize = 8 << 20;
+
+pub fn check_cores(cores: &[usize]) -> Result<()> {
+    let allowed = allowed_cores()?;
+    match cores.iter().find(|core| !allowed.contains(core)) {
+        Some(core) => bail!("cores names {core}, but this process may only use {allowed:?}"),
+        None => Ok(()),
+    }
+}
+
+/// Each worker's devices, and what its disk held.
+pub fn open(config: &Config, cluster: &Cluster) -> Result<Vec<(Devices, Vec<Recovered>)>> {
+    check_no_disk_is_left_out(&config.data, config.workers)?;
+    let players = player_endpoints(config)?;
+    let max_datagram_bytes = config.node.peer_datagram_bytes().into();
+    let options = SocketOptions {
+        max_datagram_bytes,
+        // Only those that a link has filled. Copies, which are as long as each other, must not be lost together.
+        send_runs_from: Some(max_datagram_bytes),
+        receive_runs: true,
+        ..SocketOptions::default()
+    };
+    let peers = (0..config.workers).map(|index| bind(config.peers.nth(index), options));
+    let peers = peers.collect::<Result<Vec<_>>>()?;
+    let all = players.into_iter().zip(peers).zip(open_disks(config, cluster)?);
+    Ok(all
+        .map(|((players, peers), (disk, held))| {
+            (Devices { players, peers, disk: SharedDisk::new(disk) }, held)
+        })
+        .collect())
+}
+
+/// Names what the kernel lets one process have at a time, and [`open`] has taken: a port in this
+/// network namespace, and the lock on a directory. Another machine can have the same address and a
+/// copy of the disk, and looks just like this one after a reboot. So each name holds the boot's ID.
+pub fn held_alone(config: &Config) -> BTreeSet<String> {
+    let Ok(boot) = fs::read_to_string("/proc/sys/kernel/random/boot_id") else {
+        tracing::warn!(
+            "the boot's ID cannot be read, so `accept-loss` takes each start for a move"
+        );
+        return BTreeSet::new();
+    };
+    let inode =
+        |path: &Path| fs::metadata(path).ok().map(|it| format!("{}:{}", it.dev(), it.ino()));
+    let port = inode("/proc/self/ns/net".as_ref()).map(|it| format!("{it} {}", config.peers.bind));
+    let lock = inode(&config.data.join("worker-0"));
+    port.into_iter().chain(lock).map(|it| format!("{} {it}", boot.trim())).collect()
+}
+
+/// A disk that no worker opens may hold one of the two copies of a saved state.
+fn check_no_disk_is_left_out(data: &Path, workers: u8) -> Result<()> {
+    let first_left_out = data.join(format!("worker-{workers}"));
+    ensure!(
+        !first_left_out.exists(),
+        "workers is {workers}, but {} exists: raise it, or drain the server and empty its directory",
+        first_left_out.display()
+    );
+    Ok(())
+}
+
+fn player_endpoints(config: &Config) -> Result<Vec<Box<dyn Endpoint>>> {
+    // Each relay chooses the size of its own bundles.
+    let options = SocketOptions {
+        max_datagram_bytes: MAX_BUNDLE_BYTES,
+        dont_fragment: true,
+        send_runs_from: Some(LEAST_RUN_BYTES),
+        buffer_bytes: PLAYER_QUEUE_BYTES,
+        sole_hop: config.frames.sole_hop,
+        in_place: config.frames.in_place,
+        straight_out: config.frames.straight_out,
+        ..SocketOptions::default()
+    };
+    if config.io == Io::Memif {
+        let socket = config.memif_socket.as_deref().context("io = \"memif\" needs memif_socket")?;
+        let SocketAddr::V4(first) = config.players.bind else { bail!("memif needs IPv4") };
+        let options = SocketOptions {
+            xdp_frames: config.memif_buffers.into(),
+            memif_buffer_bytes: config.memif_buffer_bytes.into(),
+            ..options
+        };
+        let (link, workers) = ((socket, config.memif_steered), config.workers.into());
+        let interface = XdpInterface::connect_memif(link, first, workers, options)?;
+        return (0..workers).map(|it| Ok(Box::new(interface.endpoint(it)?) as _)).collect();
+    }
+    let interface = config.xdp_interface.as_deref().filter(|_| config.io == Io::Xdp);
+    bind_each(&config.players, config.workers, interface, options)
+}
+
+/// Opens `count` ports for players: by AF_XDP if an interface is named, and else as sockets.
+pub fn bind_each(
+    listen: &Listen,
+    count: u8,
+    xdp_interface: Option<&str>,
+    options: SocketOptions,
+) -> Result<Vec<Box<dyn Endpoint>>> {
+    let Some(name) = xdp_interface else {
+        return (0..count).map(|index| bind(listen.nth(index), options)).collect();
+    };
+    let SocketAddr::V4(first) = listen.bind else { bail!("AF_XDP needs an IPv4 address") };
+    let interface = XdpInterface::attach(name, first, count.into(), options)?;
+    let open = |index: u8| {
+        let mut endpoint = interface.endpoint(index.into())?;
+        endpoint.serve_at(&listen.all_advertised())?;
+        Ok(Box::new(endpoint) as _)
+    };
+    (0..count).map(open).collect()
+}
+
+fn bind(listen: Listen, options: SocketOptions) -> Result<Box<dyn Endpoint>> {
+    let (address, mut endpoint) = (listen.bind, UdpEndpoint::bind(listen.bind, options)?);
+    endpoint.serve_at(&listen.all_advertised())?;
+    let granted = endpoint.receive_buffer_bytes();
+    if granted < options.buffer_bytes {
+        tracing::warn!(%address, granted, "bursts may be dropped: raise net.core.rmem_max to 16 MiB");
+    }
+    Ok(Box::new(endpoint))
+}
+
+/// All at once, since each has a journal to read.
+fn open_disks(config: &Config, cluster: &Cluster) -> Result<Vec<(Disk, Vec<Recovered>)>> {
+    let mut threads = Vec::new();
+    for index in 0..config.workers {
+        let dir = config.data.join(format!("worker-{index}"));
+        let identity = format!("worker {}.{index}{}", config.id.0, of_cluster(cluster));
+        let thread = std::thread::Builder::new().name(OPENING_THREAD.into());
+        // Otherwise a disk is proof only if its last frame, the seal, is whole.
+        let copies_last_frame = config.node.saved == Saved::Disk;
+        let options = Options { copies_last_frame, ..Options::default() };
+        threads.push(thread.spawn(move || open_disk(&dir, &identity, options))?);
+    }
+    let opened = threads.into_iter().map(|thread| thread.join().map_err(|_| anyhow!("a panic"))?);
+    opened.collect::<Result<_>>().context("cannot open the data directory")
+}
+
+/// The end of the identity of each of the cluster's disks.
+pub fn of_cluster(cluster: &Cluster) -> String {
+    format!("{OF_CLUSTER}{:016x}, {}", cluster.id, cluster.game)
+}
+
+/// Whether a disk's identity names this cluster and its game. The rest is from before any patch.
+pub fn is_of_cluster(identity: &str, cluster: &Cluster) -> bool {
+    identity.contains(&format!("{OF_CLUSTER}{:016x}, game {} ", cluster.id, cluster.game.name))
+}
+
+/// The ID of the cluster that a disk's identity names.
+pub fn cluster_id(identity: &str) -> Option<u64> {
+    u64::from_str_radix(identity.split_once(OF_CLUSTER)?.1.split_once(',')?.0, 16).ok()
+}
+
+/// The worker that a disk's identity names.
+pub fn worker_id(identity: &str) -> Option<WorkerId> {
+    let (server, index) = identity.strip_prefix("worker ")?.split_once(' ')?.0.split_once('.')?;
+    Some(WorkerId { server: ServerId(server.parse().ok()?), index: index.parse().ok()? })
+}
+
+fn open_disk(dir: &Path, identity: &str, options: Options) -> Result<(Disk, Vec<Recovered>)> {
+    let (disk, recovered) = Disk::open_with(dir, identity, options)?;
+    tracing::info!(dir = %dir.display(), shards = recovered.len(), "opened a disk");
+    Ok((disk, recovered))
+}

@@ -1,0 +1,333 @@
+//! The cluster as one worker sees it, for operators and the lab.
+
+use serde::{Deserialize, Serialize};
+use surefoot_game::Era;
+use surefoot_wire::{Epoch, ShardId};
+
+use crate::map::{Member, Placement, WorkerId};
+
+/// Every server and every shard. Figures for other workers come by gossip, and lag a little.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// In order of ID.
+    pub servers: Vec<ServerStatus>,
+    /// In order of ID.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// What it registered.
+    #[serde(flatten)]
+    pub member: Member,
+    /// One for each of its workers.
+    pub loads: Vec<Load>,
+    /// The round of gossip that each of those is from. It rises for as long as the worker is heard of.
+    #[serde(skip)]
+    pub rounds: Vec<u64>,
+}
+
+/// What a worker says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Whether it can take shards.
+    pub condition: Condition,
+    /// The sessions that it steps.
+    pub sessions: u32,
+    /// The shards that it leads.
+    pub shards: u16,
+    /// How many it admits.
+    pub session_limit: u32,
+    /// How many would take all of its time, by its own measurements.
+    pub capacity: u32,
+    /// Its sessions over the last half minute.
+    pub mean_sessions: u32,
+    /// How much of that time it did not have to spare.
+    pub mean_busy_percent: u8,
+    /// How much of its time it has worked lately.
+    pub busy_percent: u8,
+    /// Its level of overload. At 0 it has no standing queue.
+    pub level: u8,
+    /// Whether it has had time to spare, and no standing queue for a while.
+    pub calm: bool,
+    /// How it finds the player store.
+    pub store: StoreHealth,
+    /// The offline players that it has yet to write to the store. While it drains, the online too.
+    pub unsaved: u32,
+    /// Whether it failed to replay steps that two other servers agree on, so that its rules differ
+    /// from theirs. That lasts while the one that replayed them could take shards in its place.
+    pub outvoted: bool,
+    /// How many servers, its own among them, renew its lease while the coordinator is away. Those
+    /// that it knows to be retired are added, so it never falls, and old news errs on the safe side.
+    pub lease_quorum: u16,
+    /// How many followers it wants for each shard that it leads.
+    pub followers: u8,
+    /// Whether it cannot reach the coordinator.
+    pub lacks_coordinator: bool,
+    /// Whether it has no date, because too few of the servers' clocks agree.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_date: bool,
+    /// Whether an operator has drained it, and it holds no shard. It is then given none until it restarts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_drained: bool,
+    /// Whether the world is closed for a patch, as far as it has heard.
+    #[serde(skip)]
+    pub is_patching: bool,
+    /// Whether the store has just confirmed a write of its own. It says so only while another's fail.
+    #[serde(skip)]
+    pub is_saving: bool,
+    /// Whether its replies wait long for its disk.
+    #[serde(skip)]
+    pub has_slow_disk: bool,
+    /// Whether it is losing many packets right now, and the others are not.
+    #[serde(skip)]
+    pub is_losing: bool,
+    /// Whether it has no room, or its players take much of its time.
+    #[serde(skip)]
+    pub is_in_use: bool,
+}
+
+impl Status {
+    /// The most servers that cannot renew the lease of a shard's leader among themselves. Every
+    /// retired server must be counted as one of them.
+    pub fn too_few_for_lease(&self, leader: WorkerId) -> u16 {
+        let server = self.servers.iter().find(|it| it.member.id == leader.server);
+        let load = server.and_then(|it| it.loads.get(usize::from(leader.index)));
+        // Even a leader that was never heard of knows one follower.
+        load.map_or(0, |it| it.lease_quorum).max(2) - 1
+    }
+
+    /// The same, for whoever may be leading under `placement`. `None` if nobody ever has.
+    pub fn too_few_for_any_lease(&self, placement: &Placement) -> Option<u16> {
+        placement.possible_leaders().map(|it| self.too_few_for_lease(it.worker)).min()
+    }
+}
+
+/// How a worker finds the player store. Each state is worse than the one before.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::FromRepr,
+    strum::IntoStaticStr,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[repr(u8)]
+pub enum StoreHealth {
+    /// It answers.
+    #[default]
+    Ready,
+    /// It answers reads, but confirms no write.
+    NotSaving,
+    /// It is in a run that this worker has not seen listed, and so takes none of its writes.
+    Unlisted,
+    /// It does not answer.
+    Unavailable,
+    /// It lacks writes that it confirmed.
+    Behind,
+    /// It has seen a later leader of a shard than the one that serves it.
+    Superseded,
+    /// It belongs to no cluster.
+    Empty,
+    /// It belongs to another cluster.
+    Foreign,
+}
+
+impl StoreHealth {
+    /// Whether the worker is in touch with this cluster's store.
+    pub fn is_reached(self) -> bool {
+        matches!(
+            self,
+            StoreHealth::Ready
+                | StoreHealth::NotSaving
+                | StoreHealth::Behind
+                | StoreHealth::Superseded
+        )
+    }
+
+    /// What is wrong and what an operator can do about it, unless all is well.
+    pub fn advice(self) -> Option<&'static str> {
+        Some(match self {
+            StoreHealth::Ready => return None,
+            StoreHealth::NotSaving => {
+                "the player store answers, but confirms no write, so players who leave stay in \
+                 memory, new ones wait, and all logins soon will. Look at its disk and its synchronous \
+                 standbys"
+            }
+            StoreHealth::Unlisted => {
+                "the player store has restarted or failed over, and saves nobody until the \
+                 coordinator has noted that. If this lasts, bring the coordinator back"
+            }
+            StoreHealth::Unavailable => {
+                "the player store does not answer, so only players who are in memory can play. \
+                 Those who leave are only on their shards' replicas until it is back"
+            }
+            StoreHealth::Behind => {
+                "the player store has lost writes that it confirmed, or has restarted since shards \
+                 lost the replicas that could tell. Those shards cannot use it, and no player is \
+                 saved. If a later copy exists, overwrite neither: join them with `surefoot \
+                 merge-store`. If none does, or this lasts, run `surefoot accept-store-loss`"
+            }
+            StoreHealth::Superseded => {
+                "the player store has writes by later leaders than those that serve some shards, so \
+                 those confirm nothing. The coordinator has gone back in time, or a clone of this \
+                 cluster uses this store: see docs/recovery.md"
+            }
+            StoreHealth::Empty => {
+                "the player store is empty, though this cluster has founded one, so it is not \
+                 used. Correct `store.url`, or restore the database from a backup. If no copy is \
+                 left, run `surefoot adopt-store --empty`"
+            }
+            StoreHealth::Foreign => {
+                "the player store belongs to another cluster, or to a clone of this one, so no \
+                 player is served. Correct `store.url`, or stop this cluster if that one has \
+                 replaced it. If the coordinator has been restored, see docs/recovery.md. Only if \
+                 the other cluster is gone for good, run `surefoot adopt-store`"
+            }
+        })
+    }
+}
+
+/// Whether a worker can take shards, and if not, why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Condition {
+    /// It has not been heard of lately.
+    #[default]
+    Down,
+    /// It can.
+    Fit,
+    /// An operator is emptying it.
+    Draining,
+    /// Its disk is stalled, full or broken.
+    DiskTrouble,
+    /// Most of its players could not reach it. It will try again later.
+    CutOffFromPlayers,
+    /// It hears no other server, or it has lost both the coordinator and two servers.
+    CutOffFromPeers,
+    /// Its disk stalled lately but works now. It is used only if there is no other.
+    DiskOnProbation,
+    /// It fell far behind, and the others did not. It will try again later.
+    Ejected,
+    /// It cannot use the player store, and most others can.
+    CutOffFromStore,
+    /// A worker of its server is outvoted. It leads only if no other will.
+    OtherRules,
+    /// Many of its packets to or from the other servers are lost, and few of theirs to each other.
+    LosingPackets,
+    /// It was cut off from the other servers lately, and must stay in touch before it leads again.
+    Reconnected,
+    /// Its disk made every reply late, and the others' did not. It will try again later.
+    SlowDisk,
+    /// It lacks the coordinator, and has not heard that the world is open again after a patch.
+    StillClosed,
+}
+
+impl Condition {
+    /// Whether such a worker can keep a log and talk to its peers, as any replica must.
+    pub fn can_replicate(self) -> bool {
+        !matches!(self, Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down)
+    }
+}
+
+/// One shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Which shard.
+    pub id: ShardId,
+    /// Its leader's term.
+    pub epoch: Epoch,
+    /// Its era.
+    pub era: Era,
+    /// Its last active leader.
+    pub leader: Option<WorkerId>,
+    /// Its followers, the preferred successor first.
+    pub followers: Vec<WorkerId>,
+    /// How it is.
+    pub health: ShardHealth,
+    /// Why it is unprotected, if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposure: Option<Exposure>,
+}
+
+impl ShardStatus {
+    /// Whether its players can play.
+    pub fn is_served(&self) -> bool {
+        matches!(self.health, ShardHealth::Protected | ShardHealth::Unprotected)
+    }
+
+    /// Whether it is served, and has every follower that the fit servers can give it. It may be
+    /// unprotected all the same, until an operator acts.
+    pub fn is_repaired(&self) -> bool {
+        self.is_served() && self.exposure != Some(Exposure::FollowerMissing)
+    }
+}
+
+/// Why one failure could stop a shard that is served. Where several apply, the first is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exposure {
+    /// A follower is down, or has yet to be replaced.
+    FollowerMissing,
+    /// A worker of its replica set cannot write to its disk, and so cannot take over.
+    DiskTrouble,
+    /// A state is saved on two servers, and a crash would leave one.
+    TooFewServers,
+    /// A worker of its replica set cannot reach the coordinator, and so cannot take over.
+    NoCoordinator,
+    /// Its followers do not hear each other, and a takeover needs both.
+    FollowersApart,
+    /// Its replicas are on two servers or in two zones, and one of them hears no server in a third.
+    SpareApart,
+    /// It would survive any one crash. But the cluster has three zones or more, and the loss of one
+    /// would leave no two to save it in.
+    TooFewZones,
+    /// It would survive any one crash. But the cluster has two zones, and the other lacks a follower
+    /// that its servers could hold, so states may be saved in the leader's alone.
+    OneZone,
+}
+
+impl Exposure {
+    /// The same, for an operator.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Exposure::FollowerMissing => "a follower is missing",
+            Exposure::DiskTrouble => "a replica's disk has failed or stalled",
+            Exposure::TooFewServers => "there are too few servers, so start or add one",
+            Exposure::NoCoordinator => "a replica cannot reach the coordinator",
+            Exposure::FollowersApart => "the followers do not hear each other",
+            Exposure::SpareApart => "a replica hears no server that could replace the others",
+            Exposure::TooFewZones => {
+                "fewer than three zones have a working server, so start or add one"
+            }
+            Exposure::OneZone => {
+                "they save in one zone of two, whose loss could take saved moves with it"
+            }
+        }
+    }
+}
+
+/// How a shard is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "is", content = "because")]
+pub enum ShardHealth {
+    /// It is served, and would survive any one crash. With three zones or more, any zone's loss too.
+    Protected,
+    /// It is served, but some such failure could stop it. [`ShardStatus::exposure`] says why.
+    Unprotected,
+    /// It is not served: it is between leaders, or its leader can get nothing saved.
+    Moving,
+    /// Nobody can prove that they hold all of it, for the reason given. It resumes by itself if
+    /// the proof returns, or when an operator accepts the loss.
+    Stalled(String),
+}
