@@ -121,7 +121,10 @@ fn backup_restores(build: &str) {
     let players =
         backup.lines().filter_map(|it| it.strip_prefix(r#"{"player":"#)?.strip_suffix('}'));
     let players = players.map(|it| serde_json::from_str::<api::Player>(it).unwrap());
-    assert_has(&rig, &Vec::from_iter(players.filter(|it| it.session != DELETED)));
+    assert_has(
+        &rig,
+        &Vec::from_iter(players.filter(|it| ![DELETED, KICKED].contains(&it.session))),
+    );
 }
 
 #[test]
@@ -140,6 +143,11 @@ fn the_disks_and_embedded_stores_of_9f52cbd2_open() {
 }
 
 #[test]
+fn the_disks_and_embedded_stores_of_5205a21d_open() {
+    disks_and_embedded_stores_open("5205a21d");
+}
+
+#[test]
 fn the_etcd_and_postgres_of_9de5545_open() {
     etcd_and_postgres_open("9de5545");
 }
@@ -155,6 +163,11 @@ fn the_etcd_and_postgres_of_9f52cbd2_open() {
 }
 
 #[test]
+fn the_etcd_and_postgres_of_5205a21d_open() {
+    etcd_and_postgres_open("5205a21d");
+}
+
+#[test]
 fn a_backup_of_9de5545_restores() {
     backup_restores("9de5545");
 }
@@ -167,4 +180,9 @@ fn a_backup_of_f130a716_restores() {
 #[test]
 fn a_backup_of_9f52cbd2_restores() {
     backup_restores("9f52cbd2");
+}
+
+#[test]
+fn a_backup_of_5205a21d_restores() {
+    backup_restores("5205a21d");
 }

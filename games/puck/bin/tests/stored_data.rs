@@ -1,4 +1,4 @@
-//! What an earlier build stored of a living, patched world opens whole: its facts, unread events and kicks.
+//! What an earlier build stored of a living, patched world opens whole: its facts, unread events, commands and kicks.
 //!
 //! `testing/end-to-end/server/samples/make.py` has a build write such samples.
 
@@ -83,7 +83,16 @@ fn assert_has_players(admin: &AdminClient, players: &[Player]) {
     for stored in players {
         let found = admin.player(stored.session).unwrap().expect("the player is there");
         assert!(found.state == stored.state && found.tick >= stored.tick, "{}", stored.session);
+        let pending = |it: &Player| it.commands.clone().unwrap_or_default().pending;
+        assert_eq!(pending(&found), pending(stored), "{}", stored.session);
     }
+}
+
+fn assert_bars(admin: &AdminClient, barred_token: &str) {
+    let fresh: Token = token(admin, SessionId(1)).parse().unwrap();
+    let barred = Token { endpoints: fresh.endpoints.clone(), ..barred_token.parse().unwrap() };
+    assert_eq!(last_status(barred), Status::Refused(Refusal::Superseded));
+    assert_eq!(last_status(fresh), Status::Playing);
 }
 
 /// The second start opens what the new build has made of it.
@@ -108,25 +117,18 @@ fn assert_opens_whole(mut studio: Studio, mut expected: Expected) {
                 events == expected.events
             })
         });
-
-        let fresh: Token = token(&admin, SessionId(1)).parse().unwrap();
-        let endpoints = fresh.endpoints.clone();
-        let barred = Token { endpoints, ..expected.barred_token.parse().unwrap() };
-        assert_eq!(last_status(barred), Status::Refused(Refusal::Superseded));
-        assert_eq!(last_status(fresh), Status::Playing);
+        assert_bars(&admin, &expected.barred_token);
         studio.stop();
     }
 }
 
-#[test]
-fn the_disks_and_embedded_stores_of_9f52cbd2_open() {
-    let (studio, expected) = unpacked("9f52cbd2-puck-embedded");
+fn disks_and_embedded_stores_open(build: &str) {
+    let (studio, expected) = unpacked(&format!("{build}-puck-embedded"));
     assert_opens_whole(studio, expected);
 }
 
-#[test]
-fn the_etcd_and_postgres_of_9f52cbd2_open() {
-    let (mut studio, expected) = unpacked("9f52cbd2-puck-etcd-postgres");
+fn etcd_and_postgres_open(build: &str) {
+    let (mut studio, expected) = unpacked(&format!("{build}-puck-etcd-postgres"));
     let (etcd, database) = samples::load_etcd_and_postgres(&studio.path(""));
     let store = database.config(&[&database]);
     studio.settings.retain(|it| !it.starts_with("coordinator."));
@@ -143,9 +145,8 @@ fn the_etcd_and_postgres_of_9f52cbd2_open() {
     assert_opens_whole(studio, expected);
 }
 
-#[test]
-fn a_backup_of_9f52cbd2_restores_with_its_facts() {
-    let (mut studio, expected) = unpacked("9f52cbd2-puck-embedded");
+fn backup_restores_with_its_facts(build: &str) {
+    let (mut studio, expected) = unpacked(&format!("{build}-puck-embedded"));
     for dir in ["coordinator", "store", "data-0", "data-1", "data-2"] {
         fs::remove_dir_all(studio.path(dir)).unwrap();
     }
@@ -154,8 +155,44 @@ fn a_backup_of_9f52cbd2_restores_with_its_facts() {
     let backup = fs::read_to_string(studio.path("backup.jsonl")).unwrap();
     let players =
         backup.lines().filter_map(|it| it.strip_prefix(r#"{"player":"#)?.strip_suffix('}'));
-    let players = Vec::from_iter(players.map(|it| serde_json::from_str(it).unwrap()));
+    let (kicked, players): (Vec<Player>, Vec<Player>) =
+        players.map(|it| serde_json::from_str(it).unwrap()).partition(|it: &Player| it.deleted);
     assert_has_players(&admin, &players);
+    // The backups of `9f52cbd2` had no kicks.
+    assert_eq!(kicked.len(), usize::from(build != "9f52cbd2"));
+    if !kicked.is_empty() {
+        assert_bars(&admin, &expected.barred_token);
+    }
     let values = |facts: Vec<Fact>| facts.into_iter().map(|it| Fact { revision: 0, ..it });
     assert!(values(admin.facts().unwrap()).eq(values(expected.facts)));
+}
+
+#[test]
+fn the_disks_and_embedded_stores_of_9f52cbd2_open() {
+    disks_and_embedded_stores_open("9f52cbd2");
+}
+
+#[test]
+fn the_disks_and_embedded_stores_of_5205a21d_open() {
+    disks_and_embedded_stores_open("5205a21d");
+}
+
+#[test]
+fn the_etcd_and_postgres_of_9f52cbd2_open() {
+    etcd_and_postgres_open("9f52cbd2");
+}
+
+#[test]
+fn the_etcd_and_postgres_of_5205a21d_open() {
+    etcd_and_postgres_open("5205a21d");
+}
+
+#[test]
+fn a_backup_of_9f52cbd2_restores_with_its_facts() {
+    backup_restores_with_its_facts("9f52cbd2");
+}
+
+#[test]
+fn a_backup_of_5205a21d_restores_with_its_facts() {
+    backup_restores_with_its_facts("5205a21d");
 }

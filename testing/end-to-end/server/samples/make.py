@@ -126,7 +126,7 @@ class World:
 
 
 class LivingWorld(World):
-    """Puck, with facts, events that nobody has acknowledged, a barred token, and a patch."""
+    """Puck, with facts, unread events, pending commands, a barred token, and a patch."""
 
     program = "puck"
 
@@ -154,7 +154,9 @@ class LivingWorld(World):
         token = self.call("POST", "tokens", {"session": KICKED, "valid_s": 2**32 - 1})["token"]
         self.call("POST", f"players/{KICKED}/kick")
         self.visit(LATE).wait()
-        time.sleep(8)
+        time.sleep(5)
+        self.teleport(EARLY[:3], "pending")
+        time.sleep(3)
         self.expected = {"facts": self.call("GET", "facts"), "barred_token": token}
         self.expected["secrets"] = (self.folder / "secrets.toml").read_text()
         return self.read([*EARLY, *LATE])
