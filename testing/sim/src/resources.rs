@@ -57,6 +57,10 @@ pub(crate) struct Pipe {
     need: Option<f64>,
     /// Whether all of a datagram must fit into the queue, so that small ones crowd large ones out.
     pub needs_room: bool,
+    /// Whether only datagrams between servers go through it.
+    pub spares_players: bool,
+    /// In place of [`LONGEST_QUEUE`] and [`POLICER_BURST`].
+    depths: Option<(Duration, Duration)>,
     free_at: Time,
     /// What a policer had saved up at `free_at`. `None` if the pipe queues instead.
     saved_bytes: Option<f64>,
@@ -87,6 +91,13 @@ impl Costs {
             peer_packet: packets / 40,
             step: rest * 9 / 10,
             kilobyte: rest / 4,
+        }
+    }
+
+    pub fn scale(&mut self, factor: f64) {
+        let Costs { player_packet, peer_packet, step, kilobyte } = self;
+        for cost in [player_packet, peer_packet, step, kilobyte] {
+            *cost = cost.mul_f64(factor);
         }
     }
 
@@ -131,11 +142,22 @@ impl Pipe {
         self.saved_bytes = share.map(|_| 0.0);
     }
 
+    /// Gives it a short queue or burst, or a long one. A policer of nftables saves up for a second.
+    pub fn set_depth(&mut self, is_deep: bool) {
+        let depths = if is_deep {
+            (LONGEST_QUEUE, Duration::from_secs(1))
+        } else {
+            (LONGEST_QUEUE / 3, POLICER_BURST)
+        };
+        self.depths = Some(depths);
+    }
+
     /// When a datagram that enters now comes out, unless it is dropped.
     pub fn carry(&mut self, now: Time, packet: &[u8]) -> Option<Time> {
         let bytes = FRAMING_BYTES + packet.len() as u64;
+        let (longest_queue, burst) = self.depths.unwrap_or((LONGEST_QUEUE, POLICER_BURST));
         if let Some((saved, rate)) = self.saved_bytes.as_mut().zip(self.bytes_per_s) {
-            let most = LEAST_BURST_BYTES.max(rate * POLICER_BURST.as_secs_f64());
+            let most = LEAST_BURST_BYTES.max(rate * burst.as_secs_f64());
             *saved = most.min(*saved + rate * (now - self.free_at).as_secs_f64());
             self.free_at = self.free_at.max(now);
             if *saved < bytes as f64 {
@@ -146,7 +168,7 @@ impl Pipe {
             return Some(now);
         }
         let takes = Duration::from_secs_f64(self.bytes_per_s.map_or(0.0, |it| bytes as f64 / it));
-        if self.free_at - now + takes * self.needs_room.into() > LONGEST_QUEUE {
+        if self.free_at - now + takes * self.needs_room.into() > longest_queue {
             return None;
         }
         self.bytes.add(now, bytes);
