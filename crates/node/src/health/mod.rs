@@ -6,6 +6,8 @@ pub mod disk_watch;
 pub mod fitness;
 pub mod loss_watch;
 pub mod outlier;
+pub mod pressure;
 mod reserve;
+mod shedding;
 pub mod store_watch;
 pub mod vitals;

@@ -9,7 +9,7 @@ use crate::gossip::{IdSet, Trouble};
 use crate::health::fitness::Fitness;
 use crate::health::loss_watch;
 use crate::health::outlier::Cause;
-use crate::health::vitals::{Census, Vitals};
+use crate::health::vitals::Census;
 use crate::map::Placement;
 use crate::placement;
 use crate::status::{Condition, Load, StoreHealth};
@@ -52,16 +52,13 @@ impl Control {
             cx.io.counters.suspicions[Suspicion::Silent] += 1;
         });
         if ends_interval {
-            let is_short = cx.vitals.controller.is_short_of_network();
+            let is_short = cx.vitals.reactions.blames_own_links;
             let is_aside = self.fitness.policy.is_aside_for(Cause::Loss);
             let seen = (&mut cx.io.links, cx.gossip.view());
             cx.vitals.load.is_losing = loss_watch::is_losing_alone(now, seen, is_aside, is_short);
         }
         cx.vitals.store.review(now, cx.gossip.view());
         cx.vitals.hears_players = census.heard > 0;
-        if cx.vitals.controller.silence_is_ours() {
-            cx.vitals.hold_fillers(now);
-        }
         let condition = self.fitness.judge(&cx.observations(), census);
         // Its successors must pull the end of each log, and the lost datagrams may be the large ones.
         if condition == Condition::LosingPackets {
@@ -221,19 +218,26 @@ fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
     }
 }
 
-/// Turns what the last interval measured into a level, a capacity and a rate for copying.
+/// Turns what the last interval measured into a pressure, a capacity and a rate for copying.
 fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let sessions = census.playing;
-    let Vitals { controller, admission, load, .. } = &mut cx.vitals;
-    let link_delay = cx.io.links.end_interval();
-    let sample = controller.end_interval(link_delay, cx.io.links.survey_shortage(cx.env.now));
     // Each step of a game that does not announce its events may be repeated, to find them.
     let is_repeated = cx.env.game.events().is_some_and(|it| !it.is_announced);
-    admission.step_cost = cx.env.guard.step_cost() * (1 + u32::from(is_repeated));
-    admission.measure(&sample, (sessions, cx.io.counters.counts[Count::Inputs]), controller);
-    let level = controller.level();
-    tracing::debug!(level, ?link_delay, sessions, load.busy_percent, load.calm, load.session_limit);
-    let is_quick = level == 0 && sample.most_wait + link_delay < TARGET_DELAY;
+    cx.vitals.admission.step_cost = cx.env.guard.step_cost() * (1 + u32::from(is_repeated));
+    let (link_delay, shortage) =
+        (cx.io.links.end_interval(), cx.io.links.survey_shortage(cx.env.now));
+    let work = (sessions, cx.io.counters.counts[Count::Inputs]);
+    let (pressure, sample) = cx.vitals.end_interval(link_delay, shortage, work);
+    let load = cx.vitals.load;
+    tracing::debug!(
+        ?pressure,
+        ?link_delay,
+        sessions,
+        sample.served,
+        load.busy_percent,
+        load.session_limit
+    );
+    let is_quick = pressure.level == 0 && sample.most_wait + link_delay < TARGET_DELAY;
     // A snapshot also holds those who wait for the store, and they are many while it is away.
     let resident = sessions + load.unsaved;
     let view = cx.gossip.view();

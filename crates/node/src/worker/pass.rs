@@ -32,7 +32,7 @@ impl<G: Game> Worker<G> {
         self.cx.env.now = now;
         self.route_released(out);
         self.take_turns(out);
-        self.cx.vitals.controller.note_pass(now, pass);
+        self.cx.vitals.note_pass(now, pass);
         let gap = now - std::mem::replace(&mut self.passed_at, now);
         if gap > PAUSE {
             self.excuse(gap);
@@ -49,8 +49,7 @@ impl<G: Game> Worker<G> {
             self.hurry_renewal();
         }
         let cx = &mut self.cx;
-        // In an overload the queue never empties, so there is no spare time to wait for.
-        let yields = pass.backlogged && cx.vitals.controller.level() == 0;
+        let yields = pass.backlogged && cx.vitals.reactions.awaits_spare_time;
         let per_ms = if yields { YIELDING_STEPS_PER_MS } else { DEFERRED_STEPS_PER_MS };
         let steps = per_ms * gap.min(MOST_CATCH_UP).as_micros() as usize / 1_000;
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
@@ -69,7 +68,7 @@ impl<G: Game> Worker<G> {
         hand_to_carriers(cx, out);
         cx.io.links.flush(
             now,
-            cx.vitals.controller.has_bandwidth(),
+            cx.vitals.reactions.may_send_more,
             &cx.env.keys.peers,
             &mut out.to_peers,
         );

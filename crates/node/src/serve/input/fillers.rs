@@ -157,12 +157,12 @@ fn would_have_heard<G: Game>(serving: &Serving<G>) -> bool {
 
 /// How much credit a session may leave unspent.
 fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
-    let controller = &serving.cx.vitals.controller;
+    let reactions = &serving.cx.vitals.reactions;
     let after_outage = |ended: Time| serving.cx.env.now - ended < CATCH_UP_WITHIN;
     if holds_fillers(serving) {
         let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
         if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
-    } else if controller.slowdown() > 0 || (!controller.is_calm() && silence < FILLER_HOLD) {
+    } else if reactions.slows_sessions() || (!reactions.is_calm && silence < FILLER_HOLD) {
         // Its queue, and the slower pace that it has asked for, use up grace that a poor link needs.
         // The level swings while a shortage lasts, and the inputs on their way must outlive that.
         GRACE_WHEN_HELD

@@ -152,11 +152,7 @@ fn answer<G: Game>(player: &mut Player<G>, tick: Tick, spare: Option<i64>) {
         (player.cx.env.now, player.stepper.session.tick, &mut player.local.hot);
     let gap = if reached > tick {
         hot.hear(now);
-        player
-            .cx
-            .vitals
-            .controller
-            .reply_gap(player.stepper.slot, reached.since(hot.replied_tick()))
+        player.cx.vitals.reply_gap(player.stepper.slot, reached.since(hot.replied_tick()))
     } else {
         REPEAT_REPLY_EVERY
     };
@@ -344,7 +340,7 @@ fn fill_unplayed<G: Game>(
 #[cold]
 fn tell_of_burst<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let now = serving.cx.env.now;
-    if !serving.cx.vitals.controller.has_queued_lately()
+    if serving.cx.vitals.reactions.is_calm
         && let Some(connection) = serving.session(slot).connection
         && serving.local(slot).path.take_burst_notice(now)
     {

@@ -12,7 +12,7 @@ use super::hot_session::HotSession;
 use super::player::Player;
 use crate::context::Context;
 use crate::counters::{Count, Dropped};
-use crate::health::controller::Controller;
+use crate::health::pressure::Reactions;
 use crate::io::outbox::CommandList;
 use crate::replica::local::Stepper;
 use crate::serve::serving::Serving;
@@ -61,7 +61,7 @@ pub(in crate::serve) fn write<G: Game>(
     *hot.reply_timer() = Interval::since(cx.env.now);
     let tick = session.tick;
     let (key, until) = (&connection.key, stepper.log_end());
-    let policy = (cx.env.settings.replies, &cx.vitals.controller);
+    let policy = (cx.env.settings.replies, &cx.vitals.reactions);
     let bytes = pending.packet(
         (cx.env.now, &mut cx.replies),
         until,
@@ -98,7 +98,7 @@ pub(in crate::serve) fn write<G: Game>(
 /// What a reply says. `news` is room for what the last one lacked.
 #[inline(always)]
 fn outgoing<'a, G: Game>(
-    (replies, controller): (Replies, &Controller),
+    (replies, reactions): (Replies, &Reactions),
     stepper: &'a Stepper<G>,
     hot: &'a HotSession,
     spare: Option<i64>,
@@ -106,7 +106,7 @@ fn outgoing<'a, G: Game>(
 ) -> Outgoing<'a> {
     let Session { tick, fillers, digest, ref marks, ref state, .. } = *stepper.session;
     // A digest is the shortest reply, however many steps it answers.
-    let send_every = controller.send_every(stepper.slot);
+    let send_every = reactions.send_every(stepper.slot);
     let replies = match replies {
         Replies::Delta if send_every > 1 => Replies::Digest,
         chosen => chosen,

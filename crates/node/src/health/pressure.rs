@@ -1,0 +1,93 @@
+//! The one measure of how overloaded a worker is, and the one table from it to all that the worker
+//! then does differently. Nothing outside `health` asks the controller anything.
+
+use std::time::Duration;
+
+use surefoot_game::TICK;
+use surefoot_wire::Slot;
+
+use crate::tuning::{LEVELS_PER_TICK, REFUSING_LEVEL};
+
+/// How much a worker lacks of one resource.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Strain {
+    #[default]
+    None,
+    /// A queue has stood for it within the last moments, so the shortage may not be over.
+    Recent,
+    /// The worker gets by only because it slows its sessions down, or is being held back.
+    Short,
+}
+
+/// What the controller publishes at the end of each interval.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Pressure {
+    /// How far the worker must cut back. It is gossiped, so that peers can react to it too.
+    pub level: u8,
+    /// The share of its players' time that it cannot afford even at the top level.
+    pub excess: f32,
+    pub cpu: Strain,
+    pub network: Strain,
+    /// Whether cutting back has failed to give its players a timely game, for a second or more.
+    pub is_failing: bool,
+}
+
+/// What a worker does about its [`Pressure`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Reactions {
+    /// How many levels it is into slowing sessions down. See [`Reactions::send_every`].
+    slowdown: u8,
+    /// The share of its players' time that it serves. It is 1 unless slowing down is not enough.
+    #[allow(dead_code)]
+    pub playing_share: f32,
+    /// Whether it takes shards, and puts a burst of lost packets down to the player's link.
+    pub is_calm: bool,
+    /// Whether more bytes may make up for a loss: copies of datagrams, and a wider window for the log.
+    pub may_send_more: bool,
+    /// Whether lost datagrams and late commits are put down to its own full links, and not to a fault.
+    pub blames_own_links: bool,
+    /// Whether background work waits for its players' packets. In an overload it would wait for ever.
+    pub awaits_spare_time: bool,
+    /// Whether it gives its shards away, provided that the rest of the fleet is calm.
+    pub steps_aside: bool,
+}
+
+impl Pressure {
+    /// The table.
+    pub fn reactions(self) -> Reactions {
+        let Pressure { level, excess, cpu, network, is_failing } = self;
+        Reactions {
+            slowdown: level.saturating_sub(REFUSING_LEVEL),
+            playing_share: 1.0 - excess,
+            is_calm: cpu == Strain::None && network == Strain::None,
+            // A shortage of CPU does not count: without those bytes, a lossy link would stop its players.
+            may_send_more: network == Strain::None,
+            blames_own_links: network == Strain::Short,
+            awaits_spare_time: level == 0,
+            steps_aside: is_failing,
+        }
+    }
+}
+
+impl Reactions {
+    #[inline]
+    pub fn slows_sessions(&self) -> bool {
+        self.slowdown > 0
+    }
+
+    /// In how many ticks a session's client is told to send one packet.
+    #[inline]
+    pub fn send_every(&self, slot: Slot) -> u8 {
+        1 + (self.slowdown + slot.0 as u8 % LEVELS_PER_TICK) / LEVELS_PER_TICK
+    }
+
+    /// The least time between two replies to a session, whether or not its client obeys. Most of
+    /// an input's cost is its reply. So a worker that `is_behind` answers every second input at
+    /// once, which makes a few of them a tick late where the queue would make all of them later.
+    #[inline(always)]
+    pub fn reply_gap(&self, slot: Slot, is_behind: bool) -> Duration {
+        // A client hears of a slower pace only with a reply, so one tick less is still answered.
+        let skipped = (self.send_every(slot) - 1).max(2 * u8::from(is_behind));
+        if skipped == 0 { Duration::ZERO } else { TICK * skipped.into() - TICK / 2 }
+    }
+}
