@@ -269,7 +269,7 @@ impl Throughput {
     /// For how many seconds after the overload's end under 99% of inputs were on time.
     fn recovery_s(&self) -> usize {
         let afterwards = self.on_time.iter().skip(self.ended_s).take(FORGOTTEN_WITHIN_S + 2);
-        afterwards.enumerate().filter(|it| *it.1 < ON_TIME_SHARE).last().map_or(0, |it| it.0 + 1)
+        afterwards.enumerate().rfind(|it| *it.1 < ON_TIME_SHARE).map_or(0, |it| it.0 + 1)
     }
 }
 
