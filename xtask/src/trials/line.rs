@@ -75,7 +75,7 @@ pub fn has_late_figures(report: &Value) -> bool {
     get("/staleness_ms/max").max(get("/pause_max_ms")) > FIGURES_PAUSE_MS
 }
 
-fn number(value: &Value, pointer: &str) -> f64 {
+pub fn number(value: &Value, pointer: &str) -> f64 {
     value.pointer(pointer).and_then(Value::as_f64).unwrap_or_default()
 }
 

@@ -1,6 +1,7 @@
 //! Runs a whole suite of the lab's trials at full size, and prints one line for each.
 
 mod ferry;
+mod full_server;
 mod line;
 mod suites;
 
@@ -31,9 +32,16 @@ pub struct Args {
     /// Replaces each scenario's seed.
     #[arg(long)]
     seed: Option<u64>,
+    /// Plays `full-server` with 2,000 players on four cores, which shows only that it runs.
+    #[arg(long)]
+    rehearse: bool,
 }
 
 pub fn run(shell: &Shell, args: &Args) -> Result<()> {
+    let is_full_server = matches!(args.suite, Suite::FullServer);
+    ensure!(is_full_server || !args.rehearse, "only full-server can be rehearsed");
+    let has_cores = thread::available_parallelism()?.get() >= full_server::CORES;
+    ensure!(has_cores || args.rehearse || !is_full_server, "it takes 32 cores: try --rehearse");
     let is_patch = matches!(args.suite, Suite::Patch);
     let features = is_patch.then_some("--features=test-servers");
     let is_world = matches!(args.suite, Suite::World);
@@ -42,10 +50,10 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
     let must_fill = matches!(args.suite, Suite::Zones);
-    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill, is_world };
+    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill, is_world, is_full_server };
     shell.create_dir(lab.target.join("trials"))?;
 
-    let mut trials = args.suite.trials(args.capacity);
+    let mut trials = args.suite.trials(args.capacity, args.rehearse);
     trials.retain(|it| args.only.is_empty() || args.only.iter().any(|to| it.name.starts_with(to)));
     let count = trials.len();
     ensure!(count > 0, "the suite has no such trial");
@@ -77,6 +85,7 @@ struct Lab {
     /// Whether a trial counts only if the servers turned some players away.
     must_fill: bool,
     is_world: bool,
+    is_full_server: bool,
 }
 
 impl Lab {
@@ -89,6 +98,11 @@ impl Lab {
             }
             Ok(report) if self.must_fill && report["joins_refused"] == 0 => {
                 (false, format!("{}; nobody was refused: raise --capacity", line::of(&report)))
+            }
+            Ok(report) if self.is_full_server => {
+                let (line, misses) = (line::of(&report), full_server::misses(&report));
+                let passed = report["passed"] == true && misses.is_empty();
+                (passed, misses.iter().fold(line, |line, miss| format!("{line}; {miss}")))
             }
             Ok(report) if line::has_slow_rewinds(&report) => (false, line::of(&report)),
             Ok(report) if line::has_late_figures(&report) => (false, line::of(&report)),

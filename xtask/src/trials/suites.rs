@@ -1,4 +1,4 @@
-//! Which trials make up each suite, and at what size. Each server has one worker.
+//! Which trials make up each suite, and at what size. Each server has one worker, unless the flags say otherwise.
 
 /// The longest come first, so that lanes finish together.
 const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-all stop-all \
@@ -58,6 +58,8 @@ pub enum Suite {
     Zones,
     /// Puck's ferry in two browsers, and its door and its plate under load, each through a kill.
     World,
+    /// 50,000 direct players on one server for two minutes, and then its kill. It takes 32 cores.
+    FullServer,
 }
 
 pub struct Trial {
@@ -67,7 +69,7 @@ pub struct Trial {
 }
 
 impl Suite {
-    pub fn trials(self, capacity: u32) -> Vec<Trial> {
+    pub fn trials(self, capacity: u32, is_rehearsal: bool) -> Vec<Trial> {
         let percent = |percent: u32| format!("--sessions {}", capacity * percent / 100);
         // Six servers share what five survivors can carry.
         let seated = |share| format!("{} --seats {}", percent(share), capacity / 6);
@@ -83,6 +85,9 @@ impl Suite {
             Suite::World => {
                 let loads = WORLD.iter().map(|(variant, flags)| each("world", variant, flags));
                 loads.chain([each(FERRY, "", "")]).collect()
+            }
+            Suite::FullServer => {
+                vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]
             }
             Suite::Patch => vec![patches()],
             Suite::Faults => vec![
