@@ -86,6 +86,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Trade-offs](decisions/trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather | Partly superseded by [snapshot-interval](decisions/snapshot-interval.md) |
 | [One core or two](decisions/one-core-or-two.md) | A separate core for I/O lost | Current |
 | [Sockets](decisions/sockets.md), [AF_XDP](decisions/xdp.md) | The kernel's share | Current |
+| [memif](decisions/memif.md) | Frames through shared memory, behind DPDK, and one full server | Current |
 | [Signals, files and connections](decisions/hosts.md) | One copy of the plumbing for every program: renewals, PID 1, and idle connections | Current |
 | [Memory](decisions/memory.md) | Where a session's bytes go | Partly superseded by [smaller-log](decisions/smaller-log.md) and [shared-store](decisions/shared-store.md) |
 | [Fewer bytes](decisions/fewer-bytes.md), [digests](decisions/digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash | Partly superseded by [bytes-at-a-distance](decisions/bytes-at-a-distance.md) |

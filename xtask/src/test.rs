@@ -59,7 +59,7 @@ const CHECKS: [(&str, &str); 3] = [
 const PRIVILEGED: [(&str, &str, &str); 5] = [
     ("binary_id(xtask::reproductions)", "root", "test $(id -u) = 0"),
     ("binary_id(surefoot-net::xdp)", "root", "test $(id -u) = 0"),
-    ("binary_id(skyreach-bin::lab) & test(xdp::)", "root", "test $(id -u) = 0"),
+    ("binary_id(skyreach-bin::lab) & test(/^(xdp|memif)::/)", "root", "test $(id -u) = 0"),
     (
         "binary_id(skyreach-bin::lab) & test(fleet::)",
         "namespaces",

@@ -4,11 +4,13 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 29] = [
+const PACKAGES: [(&str, &str); 31] = [
     ("etcd-server", "command -v etcd"),
     ("etcd-client", "command -v etcdctl"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("python3-psycopg2", "/usr/bin/python3 -c 'import psycopg2'"),
+    ("dpdk-dev", "command -v dpdk-testpmd"),
+    ("librte-net-memif23", "find /usr/lib* /usr/local/lib* -name 'librte_net_memif.so*' | grep ."),
     ("nftables", "command -v nft"),
     ("iproute2", "command -v ip"),
     ("util-linux", "command -v unshare && command -v setpriv && command -v fsfreeze"),

@@ -35,6 +35,8 @@ pub struct Secrets {
     pub etcd_password: Option<String>,
     /// The password of the user in `store.url`, if the store is PostgreSQL.
     pub store_password: Option<String>,
+    /// The secret that the data plane asks for, if `io` is memif.
+    pub memif_password: Option<String>,
 }
 
 impl Secrets {
@@ -67,8 +69,17 @@ impl Secrets {
     #[doc(hidden)]
     pub fn load_any(file: Option<&Path>) -> Result<Secrets> {
         let mut secrets = file.map(Secrets::read).transpose()?.unwrap_or_default();
-        let Secrets { tokens, peers, admin, relays, views, figures, etcd_password, store_password } =
-            &mut secrets;
+        let Secrets {
+            tokens,
+            peers,
+            admin,
+            relays,
+            views,
+            figures,
+            etcd_password,
+            store_password,
+            memif_password,
+        } = &mut secrets;
         for (name, list) in [
             ("TOKENS", tokens),
             ("PEERS", peers),
@@ -83,7 +94,9 @@ impl Secrets {
                 *list = parsed.map_err(|rule| anyhow!("SUREFOOT_SECRET_{name}: {rule}"))?;
             }
         }
-        for (name, password) in [("ETCD", etcd_password), ("STORE", store_password)] {
+        for (name, password) in
+            [("ETCD", etcd_password), ("STORE", store_password), ("MEMIF", memif_password)]
+        {
             if let Ok(text) = std::env::var(format!("SUREFOOT_SECRET_{name}_PASSWORD")) {
                 *password = Some(text);
             }
@@ -100,7 +113,7 @@ impl Secrets {
             anyhow!(
                 "{name}, line {}: expected `tokens`, `peers`, `admin`, `relays`, `views` and \
                  `figures`, each a list of 32-byte secrets in unpadded URL-safe base64, and perhaps \
-                 `etcd_password` and `store_password`",
+                 `etcd_password`, `store_password` and `memif_password`",
                 before.matches('\n').count() + 1
             )
         })
@@ -122,6 +135,7 @@ impl Secrets {
         }
         table.extend(self.etcd_password.clone().map(|it| ("etcd_password".into(), it.into())));
         table.extend(self.store_password.clone().map(|it| ("store_password".into(), it.into())));
+        table.extend(self.memif_password.clone().map(|it| ("memif_password".into(), it.into())));
         table.to_string()
     }
 

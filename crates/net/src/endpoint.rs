@@ -1,4 +1,4 @@
-//! The interface that sockets and AF_XDP share, what it counts, and waiting on it.
+//! The interface that sockets, AF_XDP and memif share, what it counts, and waiting on it.
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::BorrowedFd;
@@ -56,13 +56,40 @@ pub struct Counters {
     pub truncated: u64,
     /// Dropped by the kernel because we did not read in time.
     pub kernel_drops: u64,
-    /// AF_XDP only: dropped for bad headers.
+    /// AF_XDP and memif: dropped for bad headers.
     pub malformed: u64,
+    /// memif only: frames of another protocol, or for another address or port. Worker 0 has the count.
+    pub strays: u64,
+    /// memif only: dropped because the other end described them wrongly. Worker 0 has the count.
+    pub bad_descriptors: u64,
+    /// memif only: whether the link works now.
+    pub link: Option<LinkState>,
     /// AF_XDP only: received the slow way, through the kernel: fragments, frames with IP options or
     /// a tag, and those that came by another interface.
     pub wrong_queue: u64,
     /// AF_XDP only: sent the slow way, through the kernel, for want of a known next hop or for size.
     pub sent_through_kernel: u64,
+}
+
+/// Whether a memif link works, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkState {
+    /// Frames pass both ways.
+    Up,
+    /// The data plane is connected, but the gateway's answers to ARP do not come through it.
+    NoGateway,
+    /// No data plane is connected.
+    Unconnected,
+}
+
+impl std::fmt::Display for LinkState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            LinkState::Up => "frames pass both ways",
+            LinkState::NoGateway => "the gateway does not answer ARP",
+            LinkState::Unconnected => "no data plane is connected",
+        })
+    }
 }
 
 impl std::ops::Add for Counters {
@@ -79,6 +106,9 @@ impl std::ops::Add for Counters {
             truncated: self.truncated + other.truncated,
             kernel_drops: self.kernel_drops + other.kernel_drops,
             malformed: self.malformed + other.malformed,
+            strays: self.strays + other.strays,
+            bad_descriptors: self.bad_descriptors + other.bad_descriptors,
+            link: self.link.max(other.link),
             wrong_queue: self.wrong_queue + other.wrong_queue,
             sent_through_kernel: self.sent_through_kernel + other.sent_through_kernel,
         }

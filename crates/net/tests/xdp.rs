@@ -5,7 +5,7 @@ use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use surefoot_net::{
-    Counters, Endpoint, Inbox, SocketOptions, UdpEndpoint, XdpEndpoint, XdpError, XdpInterface,
+    Counters, Endpoint, FrameEndpoint, Inbox, SocketOptions, UdpEndpoint, XdpError, XdpInterface,
     wait_readable,
 };
 use surefoot_testbed::echo::{Plan, Rig};
@@ -31,7 +31,7 @@ fn worker_address(server: u8, worker: u16) -> SocketAddrV4 {
     SocketAddrV4::new(Testbed::server_ip(server), PORT + worker)
 }
 
-fn start_server<const N: usize>(testbed: &Testbed, server: u8) -> [XdpEndpoint; N] {
+fn start_server<const N: usize>(testbed: &Testbed, server: u8) -> [FrameEndpoint; N] {
     let start = || {
         let options = SocketOptions { max_datagram_bytes: 4000, ..SocketOptions::default() };
         let first = worker_address(server, 0);
@@ -42,20 +42,20 @@ fn start_server<const N: usize>(testbed: &Testbed, server: u8) -> [XdpEndpoint; 
 }
 
 /// Waits for one datagram.
-fn next(endpoint: &mut XdpEndpoint) -> (SocketAddr, Vec<u8>) {
+fn next(endpoint: &mut FrameEndpoint) -> (SocketAddr, Vec<u8>) {
     let mut inbox = Inbox::new(4000);
     assert!(wait_readable(&[endpoint], PATIENCE));
     assert_eq!(endpoint.receive(&mut inbox), 1);
     inbox.iter_mut().map(|datagram| (datagram.from, datagram.bytes.to_vec())).next().unwrap()
 }
 
-fn echo_one(worker: &mut XdpEndpoint) {
+fn echo_one(worker: &mut FrameEndpoint) {
     let (from, bytes) = next(worker);
     worker.send(from, &bytes);
     worker.flush();
 }
 
-fn round_trip(generator: &mut XdpEndpoint, worker: &mut XdpEndpoint, bytes: &[u8]) {
+fn round_trip(generator: &mut FrameEndpoint, worker: &mut FrameEndpoint, bytes: &[u8]) {
     generator.send_from(Testbed::client_ip(7).into(), worker.local_addr(), bytes);
     generator.flush();
     echo_one(worker);
@@ -113,7 +113,7 @@ fn more_workers_than_queues_each_get_all_their_frames_in_order_while_all_read_an
     let workers: [_; WORKERS] = start_server(&testbed, 0);
     let addresses = workers.each_ref().map(|worker| worker.local_addr());
     // Nothing more is sent until a round is complete, so a wake-up that is missed ends the test.
-    let serve = |mut worker: XdpEndpoint| {
+    let serve = |mut worker: FrameEndpoint| {
         let (mut inbox, mut count) = (Inbox::default(), 0);
         while count < ROUNDS * BURST {
             assert!(wait_readable(&[&worker], PATIENCE));

@@ -7,6 +7,7 @@ mod crashes;
 mod fleet;
 mod half_failures;
 mod harness;
+mod memif;
 mod operations;
 mod patches;
 mod players;

@@ -2,8 +2,8 @@
 
 use crate::harness::{Report, trial};
 
-fn trial_as_root(flags: &str, scenario: &str) -> Report {
-    assert!(rustix::process::geteuid().is_root(), "AF_XDP needs root");
+pub fn trial_as_root(flags: &str, scenario: &str) -> Report {
+    assert!(rustix::process::geteuid().is_root(), "the testbed needs root");
     trial(flags, scenario)
 }
 

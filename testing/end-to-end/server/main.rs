@@ -22,6 +22,7 @@ mod figures;
 mod going_back;
 mod late_words;
 mod lifecycle;
+mod memif;
 mod merges;
 mod mistakes;
 mod operators_files;

@@ -8,6 +8,7 @@ mod client;
 mod cluster;
 mod edit;
 mod formats;
+mod memif;
 mod relays;
 mod targets;
 #[path = "../../../crates/view/tests/views/rig.rs"]
@@ -16,6 +17,7 @@ mod views;
 
 pub use client::client;
 pub use formats::{journal, token};
+pub use memif::memif;
 pub use relays::relays;
 pub use targets::{peers, players, recovery};
 pub use views::views;
@@ -24,9 +26,10 @@ pub use views::views;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its fuzzer and of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 8] = [
+pub const TARGETS: [(&str, Target); 9] = [
     ("client", client),
     ("journal", journal),
+    ("memif", memif),
     ("peers", peers),
     ("players", players),
     ("recovery", recovery),

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use surefoot_net::thread::allowed_cores;
 use tempfile::TempDir;
 
-use crate::cli::{Capacity, Command, Trial};
+use crate::cli::{Capacity, Command, Io, Trial};
 use crate::rig::Process;
 use crate::{floor, search, wait};
 
@@ -24,6 +24,7 @@ use crate::{floor, search, wait};
 pub fn run(options: &Capacity) -> Result<bool> {
     let fleet = &options.cluster.fleet;
     ensure!(fleet.servers >= 3, "a cluster needs 3 servers to play on through a kill");
+    ensure!(!options.floor || fleet.data_plane.is_none(), "--floor: an echo has no data plane");
     let trials = Trials::new(options)?;
     let mut seed = options.seed.unwrap_or_else(|| wait::unix_time().as_millis() as u64);
     let mut last_logs: Option<PathBuf> = None;
@@ -53,6 +54,11 @@ pub fn run(options: &Capacity) -> Result<bool> {
         println!("relayed: with the {relays} cores of relays counted, {} a core", most / all);
     } else if fleet.route.bundled {
         println!("bundled: the generators stood in for relays, whose cores are not counted");
+    } else if let cores @ 1.. = fleet.data_plane_cores() as u32 {
+        let per_core = most / (fleet.cores() + cores);
+        println!("memif: with the {cores} cores of the data plane counted, {per_core} a core");
+    } else if fleet.io == Io::Memif {
+        println!("memif: shared memory stood in for a network card, and no data plane is counted");
     }
     println!("{most} sessions on {} server cores, through a kill", fleet.cores());
     println!("{per_core} sessions per core");

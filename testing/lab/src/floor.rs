@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use surefoot_net::{SocketOptions, thread};
+use surefoot_testbed::Carrier;
 use surefoot_testbed::echo::{Outcome, Plan, Rig};
 use surefoot_wire::bundle::{LABEL_BYTES, OVERHEAD_BYTES};
 
@@ -28,6 +29,8 @@ pub fn run(options: &Floor) -> Result<bool> {
 /// room for a server's loss: every core echoes.
 pub fn measure(fleet: &Fleet) -> Result<u32> {
     let allowed = thread::allowed_cores()?;
+    ensure!(fleet.data_plane.is_none(), "an echo has no data plane");
+    ensure!(fleet.more_in_first == 0, "an echo's servers all have as many workers");
     let most = search::highest(FIRST_PER_CORE * fleet.cores(), |sessions| {
         wait::go_on()?;
         let cores = Cores::divide(&allowed, fleet.demand(0, sessions));
@@ -42,7 +45,8 @@ pub fn measure(fleet: &Fleet) -> Result<u32> {
         let (workers, generators) = (fleet.cores() as usize, cores.generators.len());
         let plan = as_bundles(plan, &fleet.route, workers * generators)?;
         let mut rig = match fleet.testbed(&cores)? {
-            Some(shape) => Rig::xdp(shape).context("--io xdp")?,
+            Some((shape, Carrier::Xdp)) => Rig::xdp(shape).context("--io xdp")?,
+            Some((shape, _)) => Rig::memif(shape).context("--io memif")?,
             None => Rig::sockets(workers, generators, socket_options(&plan))?,
         };
         Ok(judge(sessions, &plan, &rig.run(&plan)?))

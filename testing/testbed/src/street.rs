@@ -12,8 +12,8 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
-use surefoot_net::wiring::{Hop, Hops, Queues};
-use surefoot_net::{PATIENT_XDP_FRAMES, SocketOptions, XdpEndpoint};
+use surefoot_net::wiring::{Hop, Hops, Queues, attach_xdp};
+use surefoot_net::{FrameEndpoint, PATIENT_XDP_FRAMES, SocketOptions};
 
 use super::{FIRST_GENERATOR, Namespace, Testbed};
 
@@ -54,9 +54,7 @@ impl Street {
             let (ports, frames) =
                 ((FIRST_GENERATOR, generators.into()), PATIENT_XDP_FRAMES / usize::from(relays));
             // A relay has one thread, which sends on the first queue.
-            street
-                .links
-                .push(street.namespace.run(|| Ok(Queues::attach(&far, ports, frames, 1)?))?);
+            street.links.push(street.namespace.run(|| Ok(attach_xdp(&far, ports, frames, 1)?))?);
         }
         Ok(street)
     }
@@ -73,13 +71,13 @@ impl Street {
     }
 
     /// A generator thread's endpoint, which reaches every relay from any [`Testbed::client_ip`].
-    pub fn generator(&self, generator: u8) -> io::Result<XdpEndpoint> {
+    pub fn generator(&self, generator: u8) -> io::Result<FrameEndpoint> {
         let hops = Hops::fixed((0..self.links.len() as u8).map(|relay| {
             let (our_mac, next_mac, our_ip) = (PLAYERS_MAC, RELAY_MAC, Testbed::client_ip(0));
             (self.endpoint(relay), Hop { interface: relay.into(), our_mac, next_mac, our_ip })
         }));
         let options = SocketOptions { report_destination: true, ..SocketOptions::default() };
         let port = (FIRST_GENERATOR, generator.into());
-        self.namespace.run(|| Ok(XdpEndpoint::open(port, &self.links, hops, options)?))
+        self.namespace.run(|| FrameEndpoint::open(port, &self.links, hops, options))
     }
 }

@@ -191,7 +191,7 @@ struct Serve {
     #[arg(long)]
     workers: Option<u8>,
     /// How players' packets reach a worker
-    #[arg(long, value_parser = ["sockets", "xdp"])]
+    #[arg(long, value_parser = ["sockets", "xdp", "memif"])]
     io: Option<String>,
     /// The network interface for --io xdp
     #[arg(long, value_name = "NAME")]

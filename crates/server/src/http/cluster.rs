@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use futures::future::join_all;
 use surefoot_coordinator::Stage;
+use surefoot_net::LinkState;
 use surefoot_node::map::{Cluster, ServerId, WorkerId};
 use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 
@@ -41,6 +42,11 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
         }
     }
     let reports = hub.reports().await.ok_or_else(Refusal::worker_is_silent)?;
+    if let Some(link) =
+        reports.iter().find_map(|it| it.players.link.filter(|it| *it != LinkState::Up))
+    {
+        return Err(Refusal::unavailable(format!("the memif link is down: {link}")));
+    }
     let draining = hub.draining.load(Relaxed).then_some(Condition::Draining);
     let mut conditions = reports.iter().map(|report| report.load.condition).chain(draining);
     // The first server of a mended build may have other rules, and a rolling update must go on.

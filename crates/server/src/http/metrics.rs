@@ -151,10 +151,22 @@ impl Scrape {
             (lost, "too_large", counted.truncated),
             (lost, "queue_full", counted.kernel_drops),
             (lost, "bad_headers", counted.malformed),
+            (lost, "bad_descriptor", counted.bad_descriptors),
             (slow, "wrong_queue", counted.wrong_queue),
             (slow, "no_next_hop", counted.sent_through_kernel),
         ] {
             self.add(name, help, &[("link", link), ("cause", cause)], total as f64);
+        }
+        if let Some(state) = counted.link {
+            let help = "Frames of another protocol, or for another address or port.";
+            self.add("memif_stray_frames_total", help, &[], counted.strays as f64);
+            let is_up = state == surefoot_net::LinkState::Up;
+            self.add(
+                "memif_up",
+                "Whether frames pass the memif link both ways.",
+                &[],
+                is_up.into(),
+            );
         }
     }
 

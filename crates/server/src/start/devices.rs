@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use surefoot_api::Secrets;
 use surefoot_disk::{Disk, Options};
 use surefoot_net::thread::allowed_cores;
 use surefoot_net::{Endpoint, SocketOptions, UdpEndpoint, XdpInterface};
@@ -36,9 +37,16 @@ pub fn check_cores(cores: &[usize]) -> Result<()> {
 }
 
 /// Each worker's devices, and what its disk held.
-pub fn open(config: &Config, cluster: &Cluster) -> Result<Vec<(Devices, Vec<Recovered>)>> {
+pub fn open(
+    config: &Config,
+    secrets: &Secrets,
+    cluster: &Cluster,
+) -> Result<Vec<(Devices, Vec<Recovered>)>> {
     check_no_disk_is_left_out(&config.data, config.workers)?;
-    let players = player_endpoints(config)?;
+    let players = match config.io {
+        Io::Memif => super::memif::open(config, secrets.memif_password.as_deref())?,
+        Io::Sockets | Io::Xdp => player_endpoints(config)?,
+    };
     let max_datagram_bytes = config.node.peer_datagram_bytes().into();
     let options = SocketOptions {
         max_datagram_bytes,
@@ -92,23 +100,8 @@ fn player_endpoints(config: &Config) -> Result<Vec<Box<dyn Endpoint>>> {
         dont_fragment: true,
         send_runs_from: Some(LEAST_RUN_BYTES),
         buffer_bytes: PLAYER_QUEUE_BYTES,
-        sole_hop: config.frames.sole_hop,
-        in_place: config.frames.in_place,
-        straight_out: config.frames.straight_out,
         ..SocketOptions::default()
     };
-    if config.io == Io::Memif {
-        let socket = config.memif_socket.as_deref().context("io = \"memif\" needs memif_socket")?;
-        let SocketAddr::V4(first) = config.players.bind else { bail!("memif needs IPv4") };
-        let options = SocketOptions {
-            xdp_frames: config.memif_buffers.into(),
-            memif_buffer_bytes: config.memif_buffer_bytes.into(),
-            ..options
-        };
-        let (link, workers) = ((socket, config.memif_steered), config.workers.into());
-        let interface = XdpInterface::connect_memif(link, first, workers, options)?;
-        return (0..workers).map(|it| Ok(Box::new(interface.endpoint(it)?) as _)).collect();
-    }
     let interface = config.xdp_interface.as_deref().filter(|_| config.io == Io::Xdp);
     bind_each(&config.players, config.workers, interface, options)
 }

@@ -2,6 +2,7 @@
 
 mod clock_file;
 pub mod devices;
+mod memif;
 mod patch;
 mod shutdown;
 mod store_runs;
@@ -114,7 +115,7 @@ fn join<G: Served>(
     let listener = http::bind(&config)?;
     let ca = config.tls.as_ref().map(|tls| &*tls.ca);
     let http = surefoot_api::protocol::client(ca).context("bad tls.ca")?.build()?;
-    let opened = devices::open(&config, &record.as_founded())?;
+    let opened = devices::open(&config, &secrets, &record.as_founded())?;
     let replicas = opened.iter().flat_map(|(_, recovered)| recovered);
     let versions = VersionsFile::check::<G>(&config, cluster.id, &coordinator, replicas)?;
     // Threads that outlive this function wait on them, and would panic if they were shut down.
@@ -296,7 +297,6 @@ fn spawn_worker<G: Served>(
     let port = PlayersPort::new(hub.secrets.read().relay_keys()?, random());
     let core = hub.config.cores.get(usize::from(index)).copied();
     let gather = Duration::from_micros(hub.config.gather_us.into());
-    let frames = (hub.config.io != crate::config::Io::Sockets).then_some(hub.config.frames);
     let (id, coordinator) = (hub.me.id, hub.coordinator.clone());
     let (store, release_mark) = (hub.store.port(), hub.release_mark);
     let clock_error_ms = clock_file::read(&hub.config.data);
@@ -315,11 +315,7 @@ fn spawn_worker<G: Served>(
         if let Some(Err(error)) = core.map(|core| pin_to_cores(&[core])) {
             tracing::warn!(core, "cannot pin the worker: {error}");
         }
-        let work = Loop::new(worker, port, devices, mailbox, coordinator, store);
-        match frames {
-            Some(it) => work.taking_frames(it.batch.into(), it.pass.into()).run(origin, gather),
-            None => work.run(origin, gather),
-        }
+        Loop::new(worker, port, devices, mailbox, coordinator, store).run(origin, gather);
     };
     let thread = std::thread::Builder::new().name(format!("worker-{index}"));
     thread.spawn(run).map(drop).context("cannot start a worker")

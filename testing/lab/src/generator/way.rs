@@ -22,7 +22,7 @@ pub struct Way {
 }
 
 impl Way {
-    /// Direct, over AF_XDP.
+    /// Direct, over AF_XDP or memif.
     pub fn xdp(testbed: Arc<Testbed>, links: PlayerLinks) -> Way {
         let connect = Arc::new(move |lane| xdp::open(&testbed, links.clone(), lane));
         Way { connect, relays: Vec::new(), by_shard: false }

@@ -1,4 +1,4 @@
-//! A generator's end of the AF_XDP path.
+//! A generator's end of the AF_XDP and memif paths.
 //!
 //! No packet filter sees these frames, so what a fault cuts off is lost here instead: on its way
 //! out of a client, or before the client has seen it.

@@ -30,7 +30,7 @@ impl Needs {
         let count = |action| scenario.faults.iter().filter(|it| it.action == action).count();
         let has = |action| count(action) > 0;
         let aims_at = |target| scenario.faults.iter().any(|it| it.target == target);
-        ensure!(options.fleet.servers >= 2, "a state is saved on two servers: raise --servers");
+        check_fleet(&options.fleet)?;
         Relays::check(&options.fleet.route, scenario)?;
         rig::check_views(play.views, scenario)?;
         ensure!(play.views == 0 || options.fleet.io == Io::Sockets, "--views needs --io sockets");
@@ -43,10 +43,8 @@ impl Needs {
             if needs_etcd || has_patroni { Coordinator::Etcd } else { Coordinator::Embedded };
         let coordinator = options.coordinator.unwrap_or(fitting);
         let is_embedded = coordinator == Coordinator::Embedded;
-        ensure!(
-            !(needs_etcd && is_embedded),
-            "a fault in the coordinator needs --coordinator etcd"
-        );
+        let lacks_etcd = needs_etcd && is_embedded;
+        ensure!(!lacks_etcd, "a fault in the coordinator needs --coordinator etcd");
 
         let filter = sandbox.require_private("a partition").and_then(|()| Filter::probe());
         let can_filter = filter.is_ok();
@@ -72,6 +70,7 @@ impl Needs {
         };
         let cores = Cores::divide(&allowed_cores()?, demand);
         let caveats = [
+            (options.fleet.io == Io::Memif, "memif is shared memory, and no network card"),
             (!cores.separate, "servers and generators shared their cores"),
             (
                 !can_filter && has(Action::Kill),
@@ -101,6 +100,12 @@ impl Needs {
             Blueprint { options, coordinator, cores, medium, clock_library, shaped, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
+}
+
+fn check_fleet(fleet: &cli::Fleet) -> Result<()> {
+    ensure!(fleet.servers >= 2, "a state is saved on two servers: raise --servers");
+    ensure!(fleet.route.relay_io != Io::Memif, "a relay has no memif: use --relay-io xdp");
+    fleet.most_workers().map(drop)
 }
 
 fn check_zones(scenario: &Scenario, options: &cli::Cluster) -> Result<()> {
@@ -135,7 +140,10 @@ fn shaped_links(
         sandbox.require_private("a network throttle")?;
         let has_queues =
             options.fleet.io == Io::Sockets && options.fleet.route.relay_io == Io::Sockets;
-        ensure!(has_queues, "a network throttle needs sockets: AF_XDP goes around its queue");
+        ensure!(
+            has_queues,
+            "a network throttle needs sockets: AF_XDP and memif go around its queue"
+        );
     }
     Ok(shaped)
 }

@@ -45,6 +45,7 @@ impl Tally {
             replies: everyone.traffic.replies(),
             digest_share: ratio(everyone.traffic.digests_down, everyone.traffic.datagrams_down),
             server_cores: servers.server_cores,
+            data_plane_cores: servers.data_plane_cores,
             relay_cores: servers.relay_cores,
             relay_cpu_s: servers.relay_cpu_s,
             generator_cores: servers.generator_cores,
@@ -65,11 +66,7 @@ impl Tally {
             generator_late_share: ratio(honest.inputs_sent_late, honest.timely.healthy),
             commands_issued: self.commands_issued,
             commands_saved: self.commands_saved,
-            strangers: StrangerFigures {
-                datagrams_sent: self.strangers.datagrams_up,
-                bytes_sent: self.strangers.bytes_up,
-                bytes_received: self.strangers.bytes_down,
-            },
+            strangers: self.stranger_figures(),
             faults: self.fault_figures(&plan, servers),
             populations: named
                 .map(|((name, _), it)| (name.clone(), player_figures(it, it)))
@@ -85,6 +82,14 @@ impl Tally {
     fn offline_figures(&self) -> OfflineFigures {
         let (total, logged_in) = (self.offline_players, self.offline_logins.len() as u64);
         OfflineFigures { total, logged_in, read_back: self.offline_read_back }
+    }
+
+    fn stranger_figures(&self) -> StrangerFigures {
+        StrangerFigures {
+            datagrams_sent: self.strangers.datagrams_up,
+            bytes_sent: self.strangers.bytes_up,
+            bytes_received: self.strangers.bytes_down,
+        }
     }
 
     fn fault_figures(&self, plan: &Plan, servers: &ServerSide) -> Vec<FaultFigures> {

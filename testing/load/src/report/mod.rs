@@ -45,6 +45,9 @@ pub struct ServerSide {
     pub path: String,
     /// The cores provisioned for servers.
     pub server_cores: u32,
+    /// The cores on which a data plane polled.
+    #[serde(default)]
+    pub data_plane_cores: u32,
     /// The cores provisioned for relays.
     pub relay_cores: u32,
     /// User and kernel time of all relays.
@@ -128,6 +131,8 @@ pub struct Report {
     pub digest_share: f64,
     /// See [`ServerSide::server_cores`].
     pub server_cores: u32,
+    /// See [`ServerSide::data_plane_cores`].
+    pub data_plane_cores: u32,
     /// See [`ServerSide::relay_cores`].
     pub relay_cores: u32,
     /// See [`ServerSide::relay_cpu_s`].

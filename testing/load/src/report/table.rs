@@ -118,6 +118,9 @@ impl Report {
                 self.generator_cpu_s,
             )?;
         }
+        if self.data_plane_cores > 0 {
+            writeln!(f, "data plane: {} cores", self.data_plane_cores)?;
+        }
         let moves = self.moves.iter().filter(|(_, count)| **count > 0);
         let moves: Vec<_> = moves.map(|(cause, count)| format!("{count} by {cause}")).collect();
         if !moves.is_empty() {

@@ -31,9 +31,6 @@ pub struct Hops {
     recent: Generation,
     older: Generation,
     fixed: bool,
-    /// Whether the tables stay empty, because no frame has come by another hop than `sole`.
-    is_sole: bool,
-    sole: Option<Hop>,
 }
 
 /// Most peers are behind one router. So each has only the number of its hop, and eight fit a cache line.
@@ -55,24 +52,10 @@ impl Hops {
         Self { fixed: true, ..hops }
     }
 
-    /// A table that, if `is_sole`, learns only once peers have come by two ways.
-    pub(crate) fn learning(is_sole: bool) -> Self {
-        Self { is_sole, ..Self::default() }
-    }
-
     /// Learns the way by which a frame has come, but not another address of ours, which it returns.
-    #[inline(always)]
-    pub(crate) fn hear(&mut self, peer: SocketAddrV4, hop: Hop) -> Option<Ipv4Addr> {
-        if self.fixed || self.sole == Some(hop) { None } else { self.look_and_hear(peer, hop) }
-    }
-
     #[inline]
-    fn look_and_hear(&mut self, peer: SocketAddrV4, hop: Hop) -> Option<Ipv4Addr> {
-        if self.is_sole && self.sole.replace(hop).is_none() {
-            return None;
-        }
-        (self.is_sole, self.sole) = (false, None);
-        if self.recent.get(peer) == Some(hop) {
+    pub(crate) fn hear(&mut self, peer: SocketAddrV4, hop: Hop) -> Option<Ipv4Addr> {
+        if self.fixed || self.recent.get(peer) == Some(hop) {
             return None;
         }
         let our_ip = self.get(peer).unwrap_or(hop).our_ip;
@@ -90,7 +73,6 @@ impl Hops {
     /// The peer has come by way of the kernel, so its last hop may be a link that has failed.
     pub(crate) fn forget(&mut self, peer: SocketAddr) {
         if let (SocketAddr::V4(peer), false) = (peer, self.fixed) {
-            (self.is_sole, self.sole) = (false, None);
             self.recent.peers.remove(&Key::of(peer));
             self.older.peers.remove(&Key::of(peer));
         }
@@ -112,7 +94,7 @@ impl Hops {
 
     #[inline(always)]
     pub(crate) fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
-        self.sole.or_else(|| self.recent.get(peer)).or_else(|| self.older.get(peer))
+        self.recent.get(peer).or_else(|| self.older.get(peer))
     }
 }
 

@@ -1,15 +1,15 @@
 //! Ethernet, IPv4 and UDP headers: read with suspicion, written quickly.
 //!
-//! The IPv4 header's checksum is checked and set. The UDP checksum is ignored and sent as zero,
-//! which IPv4 allows: a virtual device hands over frames whose sender left it to hardware that
-//! does not exist. Whoever uses this path must authenticate its payloads.
+//! Both checksums are set: IPv4 lets UDP go without one, but a NAT64 gateway may drop such a datagram.
+//! Only the IPv4 header's is checked, because a virtual device hands over frames whose sender left the
+//! other to hardware that does not exist. Whoever uses this path must authenticate its payloads.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bytemuck::{Pod, Zeroable};
 
 /// A device's Ethernet address.
-pub(crate) type Mac = [u8; 6];
+pub type Mac = [u8; 6];
 
 const IPV4: [u8; 2] = [0x08, 0x00];
 const VERSION_4_NO_OPTIONS: u8 = 0x45;
@@ -38,11 +38,29 @@ impl Ipv4Header {
     /// Zero if the header is intact; the checksum to store, if that field is zero.
     fn sum(&self) -> [u8; 2] {
         let words: [u32; 5] = bytemuck::cast(*self);
-        let mut sum: u64 = words.into_iter().map(u64::from).sum();
-        for _ in 0..3 {
-            sum = (sum & 0xffff) + (sum >> 16);
-        }
-        (!(sum as u16)).to_ne_bytes()
+        checksum(words.into_iter().map(|word| u64::from(u32::from_le(word))).sum())
+    }
+}
+
+/// The Internet checksum of bytes whose little-endian words add up to `sum`.
+#[inline(always)]
+fn checksum(sum: u64) -> [u8; 2] {
+    // A value plus itself turned half round has the sum of its halves, with the carry, in its upper half.
+    let sum = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (!(sum.wrapping_add(sum.rotate_left(16)) >> 16) as u16).to_le_bytes()
+}
+
+/// Hands `take` the bytes as little-endian words, with their numbers. The last is padded with zeros.
+#[inline(always)]
+pub(crate) fn for_each_word(bytes: &[u8], mut take: impl FnMut(usize, u64)) {
+    let (whole, rest) = bytes.as_chunks();
+    whole.iter().enumerate().for_each(|(nth, word)| take(nth, u64::from_le_bytes(*word)));
+    if !rest.is_empty() {
+        let last = match bytes.last_chunk() {
+            Some(last) => u64::from_le_bytes(*last) >> (64 - 8 * rest.len()),
+            None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        take(whole.len(), last);
     }
 }
 
@@ -79,11 +97,13 @@ impl Station {
     }
 }
 
-/// The UDP port that a frame is for, if it is well-formed.
-#[inline]
-pub(super) fn destination_port(bytes: &[u8]) -> Option<u16> {
-    let headers: &Headers = bytemuck::from_bytes(bytes.get(..size_of::<Headers>())?);
-    Some(u16::from_be_bytes(headers.to_port))
+/// Whom a frame is for, if it is UDP over IPv4 and turns out to be well-formed.
+#[inline(always)]
+pub(super) fn destination(bytes: &[u8]) -> Option<SocketAddrV4> {
+    let Headers { ether_type, ip, to_port, .. } =
+        bytemuck::from_bytes(bytes.get(..size_of::<Headers>())?);
+    let to = SocketAddrV4::new(ip.to.into(), u16::from_be_bytes(*to_port));
+    (*ether_type == IPV4 && ip.protocol == UDP).then_some(to)
 }
 
 /// A well-formed UDP frame.
@@ -136,7 +156,24 @@ impl<'a> Frame<'a> {
             from_port: self.from.address.port().to_be_bytes(),
             to_port: self.to.address.port().to_be_bytes(),
             udp_len: udp_len.to_be_bytes(),
-            udp_checksum: [0, 0],
+            udp_checksum: self.udp_checksum(udp_len),
+        }
+    }
+
+    #[inline(always)]
+    fn udp_checksum(&self, udp_len: u16) -> [u8; 2] {
+        let (from, to) = (self.from.address, self.to.address);
+        let ips = [from, to].map(|it| u64::from(u32::from_le_bytes(it.ip().octets())));
+        // The length is in the pseudo-header too.
+        let fields = [from.port(), to.port(), UDP.into(), udp_len, udp_len];
+        let fields = fields.map(|it| u64::from(it.swap_bytes()));
+        let mut sum = u128::from(ips.iter().chain(&fields).sum::<u64>());
+        for_each_word(self.payload, |_, word| sum += u128::from(word));
+        let (sum, carry) = (sum as u64).overflowing_add((sum >> 64) as u64);
+        match checksum(sum + u64::from(carry)) {
+            // That would mean that there is none.
+            [0, 0] => [0xff, 0xff],
+            other => other,
         }
     }
 }
@@ -173,7 +210,7 @@ mod tests {
             let frame = Frame { from, to, payload: &payload };
             let mut bytes = reference(&frame);
             let headers = frame.headers();
-            prop_assert_eq!(&bytemuck::bytes_of(&headers)[..40], &bytes[..40]);
+            prop_assert_eq!(bytemuck::bytes_of(&headers), &bytes[..42]);
             prop_assert_eq!(Frame::parse(&bytes[..bytes.len() - 1]), None);
             bytes.extend([0; 18]);
             prop_assert_eq!(Frame::parse(&bytes), Some(frame));
@@ -193,6 +230,17 @@ mod tests {
                 let ip = Ipv4HeaderSlice::from_slice(&bytes[14..]).unwrap().to_header();
                 prop_assert_eq!(ip.header_checksum % 0xffff, ip.calc_header_checksum() % 0xffff);
             }
+        }
+    }
+
+    #[test]
+    fn the_udp_checksum_is_right_for_short_payloads_and_is_never_zero() {
+        let [from, to] = [1, 2].map(|host| Station::new([2; 6], [10, 0, 0, host], [1, 1]));
+        let short = (0..24).map(|len| vec![0xff; len]);
+        for payload in short.chain((0..=u16::MAX).map(|it| it.to_le_bytes().into())) {
+            let frame = Frame { from, to, payload: &payload };
+            assert_eq!(frame.headers().udp_checksum, reference(&frame)[40..42]);
+            assert_ne!(frame.headers().udp_checksum, [0, 0]);
         }
     }
 
