@@ -6,14 +6,20 @@ use std::time::Instant;
 
 use clap::Parser;
 use stateright::Checker;
-use surefoot_model::{Bounds, Learners, Protocol};
+use surefoot_model::{Bounds, Learners, Protocol, Sizes};
 
 /// Visits every state within these bounds, on every core that it may use.
 #[derive(Parser)]
 struct Flags {
-    /// Servers: 3 or 4.
+    /// Servers: 3 to 5.
     #[arg(long, default_value_t = 3)]
     servers: u8,
+    /// Allow any number of followers up to three. That takes four servers.
+    #[arg(long)]
+    up_to_three: bool,
+    /// Keep three followers while all members run, and check that any two crashes leave a proof.
+    #[arg(long, conflicts_with = "up_to_three")]
+    three: bool,
     /// Claims: at most 3.
     #[arg(long, default_value_t = 2)]
     claims: u8,
@@ -43,6 +49,8 @@ struct Flags {
 fn main() -> Result<(), &'static str> {
     let Flags {
         servers,
+        up_to_three,
+        three,
         claims,
         appends,
         changes,
@@ -54,6 +62,11 @@ fn main() -> Result<(), &'static str> {
     } = Flags::parse();
     let bounds = Bounds {
         servers,
+        sizes: match (three, up_to_three) {
+            (true, _) => Sizes::Three,
+            (_, true) => Sizes::UpToThree,
+            _ => Sizes::UpToTwo,
+        },
         claims,
         appends,
         changes,

@@ -21,8 +21,10 @@ pub use steps::{Disk, Step};
 /// How much may happen in one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Bounds {
-    /// Servers: 3 or 4.
+    /// Servers: 3 to 5.
     pub servers: u8,
+    /// How many followers a leader may name.
+    pub sizes: Sizes,
     /// Claims, whether or not they succeed: at most 3.
     pub claims: u8,
     /// Entries that leaders append, besides epoch entries: at most 4.
@@ -39,6 +41,18 @@ pub struct Bounds {
     pub shortcuts: bool,
 }
 
+/// How many followers a replica set may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Sizes {
+    /// One or two, each of which has the leader's epoch before it is named.
+    UpToTwo,
+    /// One, two or three, as the leader likes. A straggler may be named before it has the epoch.
+    UpToThree,
+    /// Three, and fewer only in place of a member that has ended. The promise about two crashes is
+    /// checked too.
+    Three,
+}
+
 /// Which followers are left out of the quorums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Learners {
@@ -46,7 +60,8 @@ pub enum Learners {
     None,
     /// Either of two, as the leader likes.
     Any,
-    /// Those in the leader's zone, and no others. The promises about zones are checked too.
+    /// Those in the leader's zone, except for one beside two voters elsewhere. The promises about
+    /// zones are checked too.
     ByZone,
 }
 
@@ -81,6 +96,16 @@ pub enum Flaw {
     LearnerCommits,
     /// A follower in the leader's zone is named as a voter.
     VoterInLeadersZone,
+    /// One ack of three saves an entry, though a takeover hears only two.
+    OneAckOfThree,
+    /// A set is named as soon as any one of its followers has the leader's epoch.
+    NameWithoutQuorum,
+    /// A set shrinks although all its members run.
+    ShrinkForStraggler,
+    /// The answer of a straggler that was named is no proof until it has the leader's epoch.
+    StragglerIsStranger,
+    /// A restarted server that lacks the leader's epoch is taken for a straggler.
+    RestartPassesForStraggler,
 }
 
 /// The protocol, within bounds, perhaps with a flaw.
@@ -101,6 +126,7 @@ impl Protocol {
     /// If a bound is outside what [`Bounds`] allows.
     pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Result<Self, TooLarge> {
         let fits = (3..=state::SERVERS).contains(&bounds.servers.into())
+            && (bounds.servers > 3 || bounds.sizes == Sizes::UpToTwo)
             && usize::from(bounds.claims) < state::EPOCHS
             && usize::from(bounds.appends) + state::EPOCHS <= log::ENTRIES
             && usize::from(bounds.restarts) < state::INCARNATIONS;
@@ -132,13 +158,16 @@ impl Model for Protocol {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let [leader, first, second] = [0, 1, 2].map(|server| Member { server, incarnation: 0 });
+        let [leader, first, second, third] =
+            [0, 1, 2, 3].map(|server| Member { server, incarnation: 0 });
         let all = [
             Followers::One(first),
             Followers::Two(first, second),
             Followers::WithLearner(first, second),
+            Followers::Three(first, second, third),
         ];
-        let allowed = all.into_iter().filter(|it| self.may_name(leader, *it));
+        let has_size = |it: &Followers| it.are_three() || self.bounds.sizes != Sizes::Three;
+        let allowed = all.into_iter().filter(has_size).filter(|it| self.may_name(leader, *it));
         allowed.map(|followers| State::new(self.bounds, followers)).collect()
     }
 

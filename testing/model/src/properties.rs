@@ -4,15 +4,16 @@ use stateright::Property;
 
 use crate::log::Log;
 use crate::rules::recovers;
-use crate::state::{Followers, Member, Phase, Standing, State, Term};
-use crate::{Bounds, Learners, Protocol};
+use crate::state::{Followers, Member, Phase, SERVERS, Standing, State, Term};
+use crate::{Bounds, Learners, Protocol, Sizes};
 
 /// The names of the properties that must always hold.
-pub const PROMISES: [&str; 4] = [
+pub const PROMISES: [&str; 5] = [
     "saved stays saved",
     "one entry per offset",
     "two zones have held what is saved",
     "the loss of any zone leaves a proof",
+    "any two crashes leave a proof",
 ];
 
 pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
@@ -33,9 +34,13 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
             let survives = |zone| recovers(state.record.active, |it| it.zone() != zone);
             !has_zones(protocol) || (0..3).all(survives)
         }),
+        Property::always(PROMISES[4], |protocol: &Protocol, state| {
+            protocol.bounds.sizes != Sizes::Three || survives_two_crashes(protocol, state)
+        }),
     ];
     let has_learners = bounds.learners != Learners::None;
     let Bounds { claims, appends, changes, restarts, resumes, .. } = bounds;
+    let may_have_three = bounds.sizes != Sizes::UpToTwo;
     let claims = claims.saturating_sub(bounds.shortcuts.into());
     let sightings = [
         (claims > 0, Property::sometimes("every claim leads to a takeover", all_claims_serve)),
@@ -47,6 +52,7 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
             Property::sometimes("a learner saves before it is named", learner_saves),
         ),
         (changes > 0, Property::sometimes("the followers change", followers_change)),
+        (claims > 0 && may_have_three, Property::sometimes("a straggler is named", has_straggler)),
         (restarts > 1, Property::sometimes("seals make a proof", proof_by_seals)),
         (
             restarts > 1 && resumes,
@@ -64,10 +70,31 @@ fn has_zones(protocol: &Protocol) -> bool {
 
 /// A term forgets its acks when it ends, but was judged in the state in which it saved.
 fn is_saved_in_two_zones(term: &Term) -> bool {
-    let members =
-        (0..4).flat_map(|server| (0..4).map(move |incarnation| Member { server, incarnation }));
+    let members = (0..SERVERS as u8)
+        .flat_map(|server| (0..4).map(move |incarnation| Member { server, incarnation }));
     let mut elsewhere = members.filter(|it| it.zone() != term.leader.zone());
     term.phase == Phase::Idle || elsewhere.any(|it| term.acked(it) >= term.saved)
+}
+
+/// Each restart so far counts as one of the two. The others are asked as a takeover would ask them.
+fn survives_two_crashes(protocol: &Protocol, state: &State) -> bool {
+    let (active, restarts) = (state.record.active, protocol.bounds.restarts - state.left.restarts);
+    let leaves_proof = |crashed: u8| {
+        let mut answers = [Standing::Unheard; SERVERS];
+        let members = active.followers.iter().chain([active.leader]);
+        for member in members.filter(|it| crashed & (1 << it.server) == 0) {
+            let server = usize::from(member.server);
+            answers[server] = protocol.standing(&state.replicas[server], member, active);
+        }
+        protocol.is_proof(active, answers, false)
+    };
+    (0..1 << SERVERS).filter(|it: &u8| it.count_ones() + u32::from(restarts) <= 2).all(leaves_proof)
+}
+
+fn has_straggler(_: &Protocol, state: &State) -> bool {
+    let active = state.record.active;
+    let epoch_of = |it: Member| state.replicas[usize::from(it.server)].copy.position().epoch;
+    active.followers.iter().any(|it| state.is_running(it) && epoch_of(it) < Some(active.epoch))
 }
 
 fn learner_saves(_: &Protocol, state: &State) -> bool {

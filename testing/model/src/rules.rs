@@ -1,15 +1,19 @@
 //! The protocol's decisions. Every [`Flaw`] is the loss of one condition in this file.
 
 use crate::log::{Log, Position};
-use crate::state::{Active, Followers, Member, Replica, SERVERS, Standing, Term};
-use crate::{Disk, Flaw, Learners, Protocol};
+use crate::state::{Active, Followers, Member, Replica, SERVERS, Standing, State, Term};
+use crate::{Disk, Flaw, Learners, Protocol, Sizes};
 
 impl Protocol {
     /// What the answer of `replica` is worth, when `active` names its server as `named`.
     pub(crate) fn standing(&self, replica: &Replica, named: Member, active: Active) -> Standing {
+        let is_named = replica.incarnation == named.incarnation;
         if replica.copy.position().epoch < Some(active.epoch) {
-            Standing::Stranger
-        } else if replica.incarnation == named.incarnation || self.has(Flaw::RestartCountsAtOnce) {
+            // A straggler has acked nothing in this epoch, and once it is fenced it never will.
+            let is_straggler = is_named || self.has(Flaw::RestartPassesForStraggler);
+            let counts = is_straggler && !self.has(Flaw::StragglerIsStranger);
+            if counts { Standing::Live } else { Standing::Stranger }
+        } else if is_named || self.has(Flaw::RestartCountsAtOnce) {
             Standing::Live
         } else if replica.sealed_since <= named.incarnation {
             Standing::Sealed
@@ -62,8 +66,9 @@ impl Protocol {
     fn commits(&self, term: &Term, (leader, followers): (Member, Followers), len: u8) -> bool {
         let holds =
             |it: Member| len <= if it == term.leader { term.log.len() } else { term.acked(it) };
+        let needed = if self.has(Flaw::OneAckOfThree) { 1 } else { acks_needed(followers) };
         holds(leader)
-            && (followers.voters().any(holds)
+            && (followers.voters().filter(|it| holds(*it)).count() >= needed
                 || (self.has(Flaw::LearnerCommits) && followers.iter().any(holds)))
     }
 
@@ -96,8 +101,11 @@ impl Protocol {
     /// Whether these are voters and learners that `leader` would choose.
     pub(crate) fn may_name(&self, leader: Member, followers: Followers) -> bool {
         let votes = |member| followers.voters().any(|it| it == member);
+        let near = followers.iter().filter(|it| it.zone() == leader.zone()).count();
         match self.bounds.learners {
+            _ if followers.are_three() && self.bounds.sizes == Sizes::UpToTwo => false,
             Learners::None => followers.iter().all(votes),
+            Learners::ByZone if followers.are_three() && near == 1 => true,
             Learners::ByZone if !self.has(Flaw::VoterInLeadersZone) => {
                 followers.iter().all(|it| votes(it) == (it.zone() != leader.zone()))
             }
@@ -107,14 +115,37 @@ impl Protocol {
 
     /// Whether a leader may ask the register to name these followers.
     pub(crate) fn may_propose(&self, term: &Term, followers: Followers) -> bool {
+        let (set, opening) = ((term.leader, followers), term.log.through_epoch_entry());
+        let has_epoch = |member| term.acked(member) >= opening;
+        let is_seeded = match self.bounds.sizes {
+            Sizes::UpToTwo => followers.iter().all(has_epoch),
+            _ if self.has(Flaw::NameWithoutQuorum) => followers.iter().any(has_epoch),
+            _ => self.commits(term, set, opening),
+        };
         self.may_name(term.leader, followers)
-            && followers.iter().all(|member| term.acked(member) >= term.log.through_epoch_entry())
-            && (self.commits(term, (term.leader, followers), term.saved)
-                || self.has(Flaw::ProposeEarly))
+            && is_seeded
+            && (self.commits(term, set, term.saved) || self.has(Flaw::ProposeEarly))
     }
+
+    /// Whether the record's set may give way to these followers. It shrinks only for a member that
+    /// is down.
+    pub(crate) fn may_shrink_to(&self, state: &State, followers: Followers) -> bool {
+        let (old, runs) = (state.record.active, |member| state.is_running(member));
+        let is_whole =
+            old.followers.are_three() && runs(old.leader) && old.followers.iter().all(runs);
+        self.bounds.sizes != Sizes::Three
+            || followers.are_three()
+            || self.has(Flaw::ShrinkForStraggler)
+            || (!is_whole && followers.iter().all(runs))
+    }
+}
+
+fn acks_needed(followers: Followers) -> usize {
+    if followers.are_three() { 2 } else { 1 }
 }
 
 /// Whether the members that are `heard` have every entry that `active` saved.
 pub(crate) fn recovers(active: Active, heard: impl Fn(Member) -> bool) -> bool {
-    heard(active.leader) || active.followers.voters().all(heard)
+    let unheard = active.followers.voters().filter(|it| !heard(*it)).count();
+    heard(active.leader) || unheard < acks_needed(active.followers)
 }

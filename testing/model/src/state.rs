@@ -3,7 +3,7 @@
 use crate::Bounds;
 use crate::log::{Epoch, Log, Position};
 
-pub const SERVERS: usize = 4;
+pub const SERVERS: usize = 5;
 pub const EPOCHS: usize = 4;
 pub const INCARNATIONS: usize = 4;
 
@@ -19,13 +19,15 @@ pub struct Member {
     pub incarnation: Incarnation,
 }
 
-/// One or two members.
+/// One, two or three members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Followers {
     /// One voter.
     One(Member),
     /// Two voters, in order of server.
     Two(Member, Member),
+    /// Three voters, in order of server.
+    Three(Member, Member, Member),
     /// A voter, and a learner, which is sent the log and is in no quorum.
     WithLearner(Member, Member),
 }
@@ -37,18 +39,23 @@ impl Followers {
     }
 
     pub(crate) fn voters(self) -> impl Iterator<Item = Member> {
-        let (first, second) = match self {
-            Followers::One(voter) | Followers::WithLearner(voter, _) => (voter, None),
-            Followers::Two(first, second) => (first, Some(second)),
+        let (voters, count) = match self {
+            Followers::One(voter) | Followers::WithLearner(voter, _) => ([voter; 3], 1),
+            Followers::Two(first, second) => ([first, second, second], 2),
+            Followers::Three(first, second, third) => ([first, second, third], 3),
         };
-        [first].into_iter().chain(second)
+        voters.into_iter().take(count)
+    }
+
+    pub(crate) fn are_three(self) -> bool {
+        matches!(self, Followers::Three(..))
     }
 }
 
 impl Member {
-    /// Servers 0 and 2 share a zone.
+    /// Servers 0 and 2 share a zone, and so do 1 and 4.
     pub(crate) fn zone(self) -> u8 {
-        [0, 1, 0, 2][usize::from(self.server)]
+        [0, 1, 0, 2, 1][usize::from(self.server)]
     }
 }
 
@@ -197,6 +204,10 @@ impl State {
 
     pub(crate) fn member(&self, server: Server) -> Member {
         Member { server, incarnation: self.replicas[usize::from(server)].incarnation }
+    }
+
+    pub(crate) fn is_running(&self, member: Member) -> bool {
+        self.member(member.server) == member
     }
 
     /// The server hears of `epoch`, and stops leading any below it. `None` if it ignores it.

@@ -3,11 +3,11 @@
 //! There is no queue of messages. Whatever a leader has ever been able to send may arrive at any
 //! later step, or never; and a leader may act on an answer at any later step, or never.
 
-use crate::Protocol;
 use crate::log::{Epoch, Log, Position};
 use crate::state::{
     Active, EPOCHS, Followers, Member, Phase, Proposal, Server, Standing, State, Term,
 };
+use crate::{Protocol, Sizes};
 
 /// One atomic step. `epoch` names the term whose leader takes it, or sent the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +77,8 @@ impl Protocol {
                 (_, Some(Proposal { landed: true, .. })) => steps.push(Step::Learn { epoch }),
                 (Phase::Idle, None) => {}
                 (_, None) => {
-                    steps.extend(
-                        self.sets(term).map(|followers| Step::Propose { epoch, followers }),
-                    );
+                    let sets = self.sets(state, term);
+                    steps.extend(sets.map(|followers| Step::Propose { epoch, followers }));
                 }
             }
             if let Phase::Serving(_) | Phase::Spreading(Some(_)) = term.phase {
@@ -93,19 +92,29 @@ impl Protocol {
         }
     }
 
-    /// Every set of followers that the leader has had acks from, dead incarnations included.
-    fn sets(&self, term: &Term) -> impl Iterator<Item = Followers> {
+    /// Every set of followers that the leader has had acks from, dead incarnations included. Where
+    /// stragglers may be named, any other server that runs may be among them.
+    fn sets(&self, state: &State, term: &Term) -> impl Iterator<Item = Followers> {
         let incarnations = move |server| {
             (0..=self.bounds.restarts).map(move |incarnation| Member { server, incarnation })
         };
         let members = (0..self.bounds.servers).flat_map(incarnations);
-        let members = members.filter(|&member| term.acked(member) > 0);
+        let may_straggle = |member: Member| {
+            self.bounds.sizes != Sizes::UpToTwo
+                && member.server != term.leader.server
+                && state.is_running(member)
+        };
+        let members = members.filter(move |&it| term.acked(it) > 0 || may_straggle(it));
         members.clone().flat_map(move |first| {
             let others = members.clone().filter(move |second| second.server != first.server);
             let voters = others.clone().filter(move |second| second.server > first.server);
             let with_learner = others.map(move |second| Followers::WithLearner(first, second));
-            let two = voters.map(move |second| Followers::Two(first, second));
-            two.chain(with_learner).chain([Followers::One(first)])
+            let two = voters.clone().map(move |second| Followers::Two(first, second));
+            let three = voters.clone().flat_map(move |second| {
+                let thirds = voters.clone().filter(move |third| third.server > second.server);
+                thirds.map(move |third| Followers::Three(first, second, third))
+            });
+            two.chain(with_learner).chain([Followers::One(first)]).chain(three)
         })
     }
 
@@ -176,6 +185,7 @@ impl Protocol {
     }
 
     fn propose(&self, state: &mut State, epoch: Epoch, followers: Followers) -> Option<()> {
+        require(self.may_shrink_to(state, followers))?;
         if let Phase::Serving(current) = state.term(epoch).phase {
             require(followers != current)?;
             spend(&mut state.left.changes)?;

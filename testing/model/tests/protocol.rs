@@ -3,10 +3,11 @@
 //! With `--nocapture`, the tests print their counts of states and their counterexamples.
 
 use stateright::{Checker, Model};
-use surefoot_model::{Bounds, Disk, Flaw, Followers, Learners, Member, Protocol, Step};
+use surefoot_model::{Bounds, Disk, Flaw, Followers, Learners, Member, Protocol, Sizes, Step};
 
 const LEAST: Bounds = Bounds {
     servers: 3,
+    sizes: Sizes::UpToTwo,
     claims: 1,
     appends: 1,
     changes: 0,
