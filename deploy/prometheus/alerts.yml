@@ -27,7 +27,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: One failure could stop some shards.
+          summary: Some shards would survive fewer failures than they should.
           runbook: docs/runbook.md#surefootshardsunprotected
 
       - alert: SurefootNoServers

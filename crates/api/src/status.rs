@@ -63,7 +63,8 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerStatus>,
     /// Each has `id`, `epoch`, `era`, `leader`, `followers` and `health`, whose
     /// `is` says `protected`, `unprotected`, `moving` or `stalled` (with `because`). One that is
-    /// unprotected also has an `exposure`, which says why.
+    /// unprotected also has an `exposure`, which says why. `crashes_survived` says how many servers
+    /// could crash at once now, and leave it served.
     #[schema(value_type = Vec<Object>)]
     pub shards: Vec<ShardStatus>,
     /// The latest that this server has seen since it started, oldest first.

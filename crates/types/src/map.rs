@@ -152,16 +152,18 @@ impl From<StoredPlacement> for Placement {
     }
 }
 
-/// A leader and its followers, and so a shard's quorums: an entry is
-/// [committed](ReplicaSet::committed) on the leader and any voter, and a takeover
-/// [recovers](ReplicaSet::is_covered_by) it from the leader or from all voters. Any two such sets meet.
+/// A leader and its followers, and so a shard's quorums.
+///
+/// An entry is [committed](ReplicaSet::committed) on the leader and one voter, or on the leader and two
+/// voters of three. A takeover [recovers](ReplicaSet::is_covered_by) it from the leader, or from so many
+/// voters that one of them must have it: all of one or two, or two of three.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSet {
     /// The leader's term.
     pub epoch: Epoch,
     /// The only worker that steps the shard's sessions.
     pub leader: Peer,
-    /// One or two, on other servers. The first is the preferred successor.
+    /// One to three, on other servers. The first is the preferred successor.
     pub followers: Vec<Peer>,
     /// The followers that are in no quorum, though they are sent the log and may take over. The
     /// others are the voters, of which there is at least one.
@@ -234,19 +236,31 @@ impl ReplicaSet {
         self.members().filter(move |it| (*it == self.leader) != (me == self.leader))
     }
 
-    /// The set in which the followers that `may_vote` do so. `None` if none may.
+    /// The set whose every commit reaches another failure domain, given which followers are in one.
+    /// `None` if none is.
     pub fn new(
         (epoch, leader): (Epoch, Peer),
         followers: Vec<Peer>,
-        may_vote: impl Fn(Peer) -> bool,
+        is_far: impl Fn(Peer) -> bool,
     ) -> Option<ReplicaSet> {
-        let learners = Vec::from_iter(followers.iter().copied().filter(|it| !may_vote(*it)));
+        let learners = Vec::from_iter(learners_among(&followers, &is_far));
         (learners.len() < followers.len()).then_some(ReplicaSet {
             epoch,
             leader,
             followers,
             learners,
         })
+    }
+
+    /// Whether [`ReplicaSet::new`] would choose the same voters.
+    pub fn has_right_voters(&self, is_far: impl Fn(Peer) -> bool) -> bool {
+        learners_among(&self.followers, &is_far).eq(self.learners.iter().copied())
+    }
+
+    /// The members that clients are told of: the leader and two followers. Two crashes leave one of
+    /// them, and a route with a fourth IPv6 address would be larger than the probe that asks for it.
+    pub fn routed(&self) -> impl Iterator<Item = Peer> + '_ {
+        self.members().take(3)
     }
 
     /// The leader, then the followers.
@@ -260,10 +274,28 @@ impl ReplicaSet {
         self.followers.iter().copied().filter(|it| !self.learners.contains(it))
     }
 
+    /// How many voters must hold an entry before it is committed.
+    #[inline]
+    pub fn acks_needed(&self) -> usize {
+        if self.followers.len() > self.learners.len() + 2 { 2 } else { 1 }
+    }
+
     /// How much is committed, given how much each member `holds`.
     #[inline]
-    pub fn committed<T: Ord + Default>(&self, holds: impl Fn(Peer) -> T) -> T {
-        holds(self.leader).min(self.voters().map(&holds).max().unwrap_or_default())
+    pub fn committed<T: Ord + Default + Copy>(&self, holds: impl Fn(Peer) -> T) -> T {
+        let keep_best =
+            |[most, second]: [T; 2], held: T| [most.max(held), most.min(held).max(second)];
+        let best = self.voters().map(&holds).fold(Default::default(), keep_best);
+        holds(self.leader).min(best[self.acks_needed() - 1])
+    }
+
+    /// How many more members may crash at once, whichever they are, beside those that are `lost`.
+    pub fn crashes_survived(&self, lost: impl Fn(Peer) -> bool) -> usize {
+        let lost_voters = self.voters().filter(|it| lost(*it)).count();
+        // The fewest crashes that lose an entry are the leader's and those of the voters that acked it.
+        let fatal =
+            usize::from(!lost(self.leader)) + self.acks_needed().saturating_sub(lost_voters);
+        fatal.saturating_sub(1)
     }
 
     /// Whether a takeover would find every committed entry, if the members that are `lost` were.
@@ -273,8 +305,19 @@ impl ReplicaSet {
 
     /// Whether the members that have `kept` their logs hold every committed entry between them.
     pub fn is_covered_by(&self, kept: impl Fn(Peer) -> bool) -> bool {
-        kept(self.leader) || self.voters().all(kept)
+        kept(self.leader) || self.voters().filter(|it| !kept(*it)).count() < self.acks_needed()
     }
+}
+
+/// A follower in the leader's failure domain is a learner, unless it is the only such one of three.
+/// Two acks of those three still include another domain's.
+fn learners_among(
+    followers: &[Peer],
+    is_far: &impl Fn(Peer) -> bool,
+) -> impl Iterator<Item = Peer> {
+    let near = followers.iter().copied().filter(|it| !is_far(*it));
+    let all_vote = followers.len() == 3 && near.clone().count() == 1;
+    near.filter(move |_| !all_vote)
 }
 
 impl Placement {
@@ -378,6 +421,47 @@ mod tests {
         assert!(placement.is_salvaging() && placement.last_loss == Era(7));
         let resumed = serde_json::to_string(&Placement::default().resumed(0, 1).unwrap()).unwrap();
         assert_eq!(serde_json::from_str::<Placement>(&resumed).unwrap().last_loss, Era(0));
+    }
+
+    /// Server 0 leads. Bit `n` of `near` says whether server `n` is in its failure domain.
+    fn led_by_zero(followers: u16, near: u8) -> Option<ReplicaSet> {
+        let peer = |server| Peer {
+            worker: WorkerId { server: ServerId(server), index: 0 },
+            incarnation: Incarnation(1),
+        };
+        ReplicaSet::new((Epoch(1), peer(0)), (1..=followers).map(peer).collect(), among(!near))
+    }
+
+    fn among(servers: u8) -> impl Fn(Peer) -> bool {
+        move |peer| servers & (1 << peer.worker.server.0) != 0
+    }
+
+    #[test]
+    fn every_commit_meets_every_recovery_and_leaves_the_leaders_domain() {
+        for (followers, near) in
+            (1..=3).flat_map(|it| (1..16).step_by(2).map(move |near| (it, near)))
+        {
+            let Some(set) = led_by_zero(followers, near) else { continue };
+            for holders in (0..16).filter(|it| set.committed(among(*it))) {
+                assert!(set.members().any(among(holders & !near)), "{set:?}");
+                let mut recoveries = (0..16).filter(|it| set.is_covered_by(among(*it)));
+                assert!(recoveries.all(|heard| heard & holders != 0), "{set:?}");
+            }
+            assert!(set.survives(among(near)), "{set:?}");
+        }
+    }
+
+    #[test]
+    fn three_voters_survive_any_two_crashes_and_fewer_survive_one() {
+        for (followers, near, survived) in [(1, 1, 1), (2, 1, 1), (3, 1, 2), (3, 3, 2), (3, 7, 1)] {
+            let set = led_by_zero(followers, near).unwrap();
+            assert_eq!(set.crashes_survived(|_| false), survived);
+            for lost in (0..16).filter(|it| set.survives(among(*it))) {
+                let fatal = (0..16u8).filter(|more| !set.survives(among(lost | more)));
+                let fewest = fatal.map(u8::count_ones).min().unwrap() as usize;
+                assert_eq!(set.crashes_survived(among(lost)), fewest - 1, "{set:?}, {lost:b}");
+            }
+        }
     }
 
     #[test]

@@ -7,16 +7,16 @@ use surefoot_wire::{Keyring, Secret};
 /// Room in a packet for the headers of IPv6 and UDP, and for those of an overlay network.
 const HEADER_ROOM_BYTES: u16 = 100;
 /// It goes into the peers' key, so builds that would misread each other hear nothing instead.
-const PEER_PROTOCOL: u8 = 18;
+const PEER_PROTOCOL: u8 = 19;
 
 /// What must have happened to a state before a client may see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Saved {
-    /// It is in the memory of two servers. Their disks follow a little later.
+    /// It is in the memory of two servers, or of three with three followers. Their disks follow a little later.
     #[default]
     Memory,
-    /// It is synced to the disks of two servers.
+    /// It is synced to the disks of as many.
     Disk,
 }
 
@@ -38,7 +38,7 @@ pub enum Replies {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Admit {
-    /// As many as it has measured that it can carry, with room left for the loss of a server or a zone.
+    /// As many as it has measured that it can carry, with room left for the failures that it should survive.
     #[default]
     Measured,
     /// All of them, however overloaded it gets. This is for measuring capacity.
@@ -54,7 +54,9 @@ pub const MOST_PEERS: u16 = 8;
 pub struct Settings {
     /// What "saved" means.
     pub saved: Saved,
-    /// How many followers a shard gets: 1 or 2.
+    /// How many followers a shard gets: 1, 2 or 3. With 3, a state is saved on three servers of four,
+    /// and any two may crash at once. That costs capacity, so it is not the default: choose it where
+    /// servers fail together. `journal/decisions/four-replicas.md` has the figures.
     pub followers: u8,
     /// How many other servers this one's followers are on, zones and failures allowing: an even
     /// number. With fewer, flows between machines are fuller, but each inherits more if this dies.
@@ -115,7 +117,7 @@ impl Settings {
     /// Says what is wrong, if anything.
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
-            ((1..=2).contains(&self.followers), "followers must be 1 or 2"),
+            ((1..=3).contains(&self.followers), "followers must be 1, 2 or 3"),
             (
                 self.neighbours >= 2 && self.neighbours.is_multiple_of(2),
                 "neighbours must be even, and at least 2",

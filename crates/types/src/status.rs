@@ -258,6 +258,10 @@ pub struct ShardStatus {
     /// Why it is unprotected, if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exposure: Option<Exposure>,
+    /// How many servers could crash at once now, whichever they are, and leave it served without an
+    /// operator. It is 0 unless it is served.
+    #[serde(default)]
+    pub crashes_survived: u8,
 }
 
 impl ShardStatus {
@@ -273,7 +277,12 @@ impl ShardStatus {
     }
 }
 
-/// Why one failure could stop a shard that is served. Where several apply, the first is given.
+/// How many servers could crash at once now, whichever they are, and leave all these `shards` served.
+pub fn crashes_survived(shards: &[ShardStatus]) -> u8 {
+    shards.iter().map(|it| it.crashes_survived).min().unwrap_or(0)
+}
+
+/// Why a shard that is served would survive less than it should. Where several apply, the first is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exposure {
@@ -281,11 +290,11 @@ pub enum Exposure {
     FollowerMissing,
     /// A worker of its replica set cannot write to its disk, and so cannot take over.
     DiskTrouble,
-    /// A state is saved on two servers, and a crash would leave one.
+    /// Too few servers are up to hold its replicas, or to save in two failure domains after the crashes.
     TooFewServers,
     /// A worker of its replica set cannot reach the coordinator, and so cannot take over.
     NoCoordinator,
-    /// Its followers do not hear each other, and a takeover needs both.
+    /// Two of its followers do not hear each other, and a takeover may need both.
     FollowersApart,
     /// Its replicas are on two servers or in two zones, and one of them hears no server in a third.
     SpareApart,
@@ -321,7 +330,8 @@ impl Exposure {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "is", content = "because")]
 pub enum ShardHealth {
-    /// It is served, and would survive any one crash. With three zones or more, any zone's loss too.
+    /// It is served, and would survive any one crash, or any two if its leader wants three followers.
+    /// With three zones or more, it would survive any zone's loss too.
     Protected,
     /// It is served, but some such failure could stop it. [`ShardStatus::exposure`] says why.
     Unprotected,

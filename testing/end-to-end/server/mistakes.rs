@@ -19,7 +19,7 @@ fn a_bad_setting_is_named() {
         ("node.folowers=1", "`node.folowers`"),
         ("workers=many", "`workers`"),
         ("workers=0", "workers must be at least 1"),
-        ("node.followers=3", "node.followers must be 1 or 2"),
+        ("node.followers=4", "node.followers must be 1, 2 or 3"),
         ("cores=[0]", "one for each worker"),
         ("cores=[5000,5001]", "cores names 5000"),
         ("players.bind=0.0.0.0:7000", "players.advertise"),
@@ -44,7 +44,7 @@ fn flags_override_the_environment_which_overrides_the_file() {
     let rig = Rig::new(1);
     let serve = || {
         let mut command = rig.serve(0);
-        command.env("SUREFOOT__NODE__FOLLOWERS", "3").env("SUREFOOT_PORT", "tcp://10.0.0.1:80");
+        command.env("SUREFOOT__NODE__FOLLOWERS", "4").env("SUREFOOT_PORT", "tcp://10.0.0.1:80");
         command
     };
     assert_fails(run(&mut serve()), "followers must be");

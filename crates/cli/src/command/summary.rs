@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
-use surefoot_node::status::{Condition, Exposure, Load, ServerStatus};
+use surefoot_node::status::{Condition, Exposure, Load, ServerStatus, crashes_survived};
 use surefoot_server::hub::NO_DATE;
 use surefoot_server::hub::{members, stalls};
 use surefoot_server::process::unix_ms;
@@ -33,15 +33,23 @@ pub fn describe(status: &ClusterStatus) -> String {
     if !status.is_served() {
         lines.push("Shards that are not served may hold more players whom the store lacks.".into());
     }
+    lines.push(match crashes_survived(&status.shards) {
+        0 => "The cluster is not sure to survive a crash now.".into(),
+        1 => "The cluster would survive the crash of any one server.".into(),
+        _ => "The cluster would survive the crash of any two servers at once.".into(),
+    });
     let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
     for exposure in exposures {
-        let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
-        let failure = if matches!(exposure, Exposure::TooFewZones | Exposure::OneZone) {
-            "zone's loss"
-        } else {
-            "crash"
+        let exposed = || status.shards.iter().filter(|it| it.exposure == Some(exposure));
+        let failure = match exposure {
+            Exposure::TooFewZones | Exposure::OneZone => "One zone's loss",
+            _ if exposed().all(|it| it.followers.len() > 1 && it.crashes_survived > 0) => {
+                "Two crashes"
+            }
+            _ => "One crash",
         };
-        lines.push(format!("One {failure} could stop {count} shards: {}.", exposure.advice()));
+        let count = exposed().count();
+        lines.push(format!("{failure} could stop {count} shards: {}.", exposure.advice()));
     }
     let loads = status.servers.iter().flat_map(|it| &it.loads);
     let workers = loads.filter(|it| it.condition == Condition::Fit).count();

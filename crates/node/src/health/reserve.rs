@@ -3,6 +3,7 @@
 //! A server that is away is the failure that the reserve was kept for. So the rest admit as many as
 //! the whole fleet did, and no more: once it is back, there is room for the next failure.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use surefoot_game::Time;
@@ -10,7 +11,7 @@ use surefoot_game::Time;
 use crate::gossip::ClusterView;
 use crate::map::{Peer, ServerId};
 use crate::rank::Rank;
-use crate::settings::MOST_PEERS;
+use crate::settings::{MOST_PEERS, Settings};
 use crate::status::Load;
 use crate::time::interval::Interval;
 use crate::tuning::{ABSENCE_MEMORY, AFTER_CRASH_PERCENT, AFTER_ZONE_LOSS_PERCENT, INTERVAL};
@@ -21,7 +22,7 @@ const FOLLOWED_PER_LED: f64 = 4.0;
 /// more than this. The cluster is then still being given its zones.
 const MOST_UNNAMED_PER_NAMED: f64 = 1.5;
 
-/// A single failure that a worker keeps room for.
+/// A failure that a worker keeps room for.
 #[derive(Clone, Copy)]
 pub(super) struct Failure {
     /// The share that is left of the workers among whom its players would be divided.
@@ -42,6 +43,8 @@ struct Fleet {
     workers: Workers,
     /// The loss of the domain that would be missed most.
     worst: Failure,
+    /// The crash of the two largest servers at once.
+    two_crashes: Failure,
     /// How many members had been retired.
     retired: usize,
 }
@@ -55,7 +58,8 @@ pub(super) struct Reserve {
 
 impl Default for Reserve {
     fn default() -> Reserve {
-        let fleet = Fleet { workers: Workers::default(), worst: crash(0.5), retired: 0 };
+        let (worst, two_crashes) = (crash(0.5), crash(0.5));
+        let fleet = Fleet { workers: Workers::default(), worst, two_crashes, retired: 0 };
         Reserve { whole: (fleet, Time(0)), stretch: 1.0, timer: Interval::default() }
     }
 }
@@ -81,10 +85,14 @@ impl Reserve {
         std::mem::replace(&mut self.stretch, stretch) != stretch
     }
 
-    /// The loss of a neighbour, and that of a failure domain, as the whole fleet would meet them.
-    pub fn failures(&self, neighbours: u16) -> [Failure; 2] {
-        let heirs = f64::from(neighbours.min(MOST_PEERS));
-        [crash(heirs / (heirs + 1.0)), self.whole.0.worst]
+    /// The loss of neighbours, that of a failure domain, and that of two servers if three followers are
+    /// to survive it, as the whole fleet would meet them.
+    pub fn failures(&self, settings: &Settings) -> [Failure; 3] {
+        let Fleet { worst, two_crashes, .. } = self.whole.0;
+        let (crashes, last) =
+            if settings.followers > 2 { (2.0, two_crashes) } else { (1.0, worst) };
+        let group = f64::from(settings.neighbours.clamp(settings.followers.into(), MOST_PEERS) + 1);
+        [crash((group - crashes) / group), worst, last]
     }
 
     /// How many of the whole fleet's workers each fit one stands for.
@@ -121,7 +129,8 @@ impl Fleet {
             }
             crash(left)
         };
-        Fleet { workers, worst, retired: view.retired() }
+        let two_crashes = crash(share_left_by_two(servers));
+        Fleet { workers, worst, two_crashes, retired: view.retired() }
     }
 }
 
@@ -167,14 +176,37 @@ fn share_left(domains: &[Workers], has_three: bool) -> f64 {
     domains.iter().filter_map(without).fold(followed.min(1.0), f64::min)
 }
 
+/// [`Failure::left`] for the crash of the two largest `servers`. Fewer than four could confirm nothing
+/// after it, whatever room they had.
+fn share_left_by_two(mut servers: Vec<Workers>) -> f64 {
+    servers.sort_unstable_by_key(|it| Reverse(it.fit));
+    let Some((lost, rest @ [_, _, ..])) = servers.split_at_checked(2) else { return 1.0 };
+    let heirs = f64::from(sum(rest).heirs);
+    if heirs > 0.0 { heirs / (heirs + f64::from(sum(lost).fit)) } else { 1.0 }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn usable_share(domains: &[u32], are_zones: bool, neighbours: u16) -> f64 {
         let domains = Vec::from_iter(domains.iter().map(|&fit| Workers { fit, heirs: fit }));
-        let [neighbour, _] = Reserve::default().failures(neighbours);
+        let [neighbour, ..] =
+            Reserve::default().failures(&Settings { neighbours, ..Settings::default() });
         neighbour.left.min(share_left(&domains, are_zones || domains.len() >= 3))
+    }
+
+    #[test]
+    fn three_followers_keep_room_for_two_neighbours_and_for_the_two_largest_servers() {
+        let three = Settings { followers: 3, ..Settings::default() };
+        assert_eq!(Reserve::default().failures(&three)[0].left, 5.0 / 7.0);
+        let left = |sizes: &[u32]| {
+            share_left_by_two(sizes.iter().map(|&fit| Workers { fit, heirs: fit }).collect())
+        };
+        assert_eq!(
+            [&[1; 3][..], &[1; 4], &[1; 10], &[1, 4, 1, 2]].map(left),
+            [1.0, 0.5, 0.8, 0.25]
+        );
     }
 
     #[test]

@@ -4,13 +4,14 @@
 //! worker uses the domains on either side of its own. Each domain is a line, divided among its servers
 //! by their size, and each server is a line divided among its workers. A worker uses those whose parts
 //! lie across from its own. So all workers are used alike, whatever the sizes of servers and zones.
+//! A fourth replica may stay in the worker's own zone, on the servers on either side of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::gossip::ClusterView;
 use crate::map::{Member, Peer};
-use crate::settings::MOST_PEERS;
+use crate::settings::{MOST_PEERS, Settings};
 use crate::status::Condition;
 
 /// A worker uses this many neighbours on each side at most.
@@ -18,8 +19,8 @@ const REACH: usize = MOST_PEERS as usize / 2;
 /// Less than this is an error of rounding.
 const LEAST_OVERLAP: f64 = 1e-6;
 
-/// The peers of this worker's copyset, among about so many `neighbours`, each with its weight.
-pub(super) fn draw(view: &ClusterView, neighbours: u16) -> BTreeMap<Peer, f64> {
+/// The peers of this worker's copyset, among about [`Settings::neighbours`], each with its weight.
+pub(super) fn draw(view: &ClusterView, settings: &Settings) -> BTreeMap<Peer, f64> {
     let (me, ring, mut weights) = (view.me().worker, domains(view), BTreeMap::new());
     let find = |(at, domain): (usize, &Vec<&Member>)| {
         Some((at, domain.iter().position(|member| member.id == me.server)?))
@@ -29,14 +30,18 @@ pub(super) fn draw(view: &ClusterView, neighbours: u16) -> BTreeMap<Peer, f64> {
         return weights;
     };
     let (home, index) = (&ring[mine], usize::from(me.index));
-    let (half, pairs) = (ring.len() / 2, usize::from(neighbours) / 2);
+    let (half, pairs) = (ring.len() / 2, usize::from(settings.neighbours) / 2);
     // Each of a server's workers reaches a different stretch, so its death spreads widely. Once the
     // domains are used up, it also looks across from the servers beside its own.
     let sights = (0..REACH.min(pairs)).map(|k| (index * REACH + k) % pairs).flat_map(|nth| {
         let (step, shift) = (1 + nth % half, nth / half % home.len());
         [(mine + step, rank + shift), (mine + ring.len() - step, rank + home.len() - shift)]
     });
-    let sights = sights.map(|(domain, from)| (domain % ring.len(), from % home.len()));
+    let uses_home = settings.followers > 2 && home.len() > 1;
+    let at_home =
+        [(mine, rank + 1), (mine, rank + home.len() - 1)].into_iter().filter(|_| uses_home);
+    let sights =
+        sights.chain(at_home).map(|(domain, from)| (domain % ring.len(), from % home.len()));
     let my_part = equal_part(index, home[rank].workers.len());
     for (domain, from) in BTreeSet::from_iter(sights) {
         let (domain, from) = (&ring[domain], part(home, from));

@@ -11,8 +11,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct CommitPoint {
-    /// The entries before this are durable on the leader and on a follower, so they survive any
-    /// one crash. The promises call that *saved*.
+    /// The entries before this are durable on the leader and on enough voters, so they survive
+    /// a crash. The promises call that *saved*.
     pub offset: LogOffset,
     /// An offset that the log has reached, and by when it should be committed. Going by delay, and
     /// not by progress, also notices a follower that advances but falls ever further behind.
@@ -48,7 +48,7 @@ impl CommitPoint {
         self.offset < self.awaited && now - self.due_at > STUCK_AFTER
     }
 
-    /// Whether some follower keeps up, so that replies go out.
+    /// Whether enough followers keep up, so that replies go out.
     #[inline]
     pub fn is_advancing(self, now: Time) -> bool {
         self.offset >= self.awaited || now <= self.due_at

@@ -1,5 +1,7 @@
 //! Putting the map and the gossip together into a status for people.
 
+use std::collections::BTreeSet;
+
 use surefoot_game::Game;
 use surefoot_wire::ShardId;
 
@@ -16,6 +18,7 @@ pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status
         rounds: member.peers().map(|(peer, _)| view.round(peer)).collect(),
     });
     let lacks_zones = view.is_zoned() && view.working_zones() < 3;
+    let spare_servers = view.spare_servers();
     let shards = shards.iter().map(|shard| {
         let placement = &shard.core.placement;
         let replica_set = placement.active.as_ref();
@@ -23,9 +26,9 @@ pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status
             true => Some(ShardHealth::Moving),
             false => unserved(view, shard.core.id, placement),
         };
-        let exposure = replica_set
-            .filter(|_| unserved.is_none())
-            .and_then(|it| exposure(view, it, lacks_zones));
+        let served_by = replica_set.filter(|_| unserved.is_none());
+        let survived = served_by.map_or(0, |it| crashes_survived(view, it).min(spare_servers));
+        let exposure = served_by.and_then(|it| exposure(view, it, lacks_zones, survived));
         let served = exposure.map_or(ShardHealth::Protected, |_| ShardHealth::Unprotected);
         ShardStatus {
             id: shard.core.id,
@@ -39,6 +42,7 @@ pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status
                 .collect(),
             health: unserved.unwrap_or(served),
             exposure,
+            crashes_survived: survived as u8,
         }
     });
     Status { servers: servers.collect(), shards: shards.collect() }
@@ -63,8 +67,38 @@ fn unserved(view: &ClusterView, shard: ShardId, placement: &Placement) -> Option
     (!is_served).then_some(ShardHealth::Moving)
 }
 
-/// Why one failure could stop a shard that is served.
-fn exposure(view: &ClusterView, replica_set: &ReplicaSet, lacks_zones: bool) -> Option<Exposure> {
+/// A member that could not take part in a takeover counts as one that has crashed already.
+fn crashes_survived(view: &ClusterView, replica_set: &ReplicaSet) -> usize {
+    let is_lost = |peer: Peer| {
+        let load = view.load(peer);
+        trouble(view, peer).is_some()
+            || load.condition == Condition::DiskTrouble
+            || load.lacks_coordinator
+            || is_apart_from_earlier(view, &replica_set.followers, peer)
+    };
+    if misses_spares(view, replica_set) { 0 } else { replica_set.crashes_survived(is_lost) }
+}
+
+fn is_apart_from_earlier(view: &ClusterView, followers: &[Peer], peer: Peer) -> bool {
+    let at = followers.iter().position(|it| *it == peer).unwrap_or(0);
+    followers[..at].iter().any(|earlier| view.are_apart(*earlier, peer))
+}
+
+/// Whether a survivor would need another server, and hears none of those that it could use.
+fn misses_spares(view: &ClusterView, replica_set: &ReplicaSet) -> bool {
+    let is_cut_off = |peer: Peer| view.spares(replica_set).all(|it| view.are_apart(peer, it));
+    view.needs_spare(replica_set)
+        && view.spares(replica_set).next().is_some()
+        && replica_set.members().any(is_cut_off)
+}
+
+/// Why a shard that is served would survive less than it should. It would survive so many `crashes`.
+fn exposure(
+    view: &ClusterView,
+    replica_set: &ReplicaSet,
+    lacks_zones: bool,
+    crashes: usize,
+) -> Option<Exposure> {
     let ReplicaSet { leader, followers, .. } = replica_set;
     // Servers differ in this during a rolling restart, and only the leader's setting has any effect.
     let wanted = usize::from(view.load(*leader).followers);
@@ -79,9 +113,16 @@ fn exposure(view: &ClusterView, replica_set: &ReplicaSet, lacks_zones: bool) -> 
     let followers_afar = || followers.iter().filter(|it| zone(**it) != zone(*leader)).count();
     // Those that seem to be down count, since they may only be cut off, and outlive this zone.
     let servers_afar = || view.members().filter(|it| it.zone != zone(*leader));
+    let could_have_three_voters = || {
+        let fit = view.fit().iter().map(|(peer, _)| peer.worker.server);
+        let far =
+            BTreeSet::from_iter(fit.filter(|it| !view.share_domain(*it, leader.worker.server)));
+        wanted > 2 && far.len() >= 2 && view.fit_servers() > 3
+    };
     if followers.iter().any(|peer| trouble(view, *peer).is_some())
         || (view.is_zoned() && !replica_set.survives(|peer| zone(peer) == zone(*leader)))
         || followers.len() < wanted.min(view.fit_servers().saturating_sub(1))
+        || (!replica_set.learners.is_empty() && could_have_three_voters())
     {
         Some(Exposure::FollowerMissing)
     } else if loads().any(|load| load.condition == Condition::DiskTrouble) {
@@ -90,14 +131,17 @@ fn exposure(view: &ClusterView, replica_set: &ReplicaSet, lacks_zones: bool) -> 
         Some(Exposure::TooFewServers)
     } else if loads().any(|load| load.lacks_coordinator) {
         Some(Exposure::NoCoordinator)
-    } else if matches!(followers[..], [first, second] if view.are_apart(first, second)) {
+    } else if followers.iter().any(|it| is_apart_from_earlier(view, followers, *it)) {
         Some(Exposure::FollowersApart)
     } else if lacks_zones {
         Some(Exposure::TooFewZones)
     } else if view.needs_spare(replica_set) && !replica_set.members().all(hears_spare) {
         Some(Exposure::SpareApart)
-    } else if view.has_two_zones() && followers_afar() < servers_afar().take(wanted).count() {
+    } else if view.has_two_zones() && followers_afar() < servers_afar().take(wanted.min(2)).count()
+    {
         Some(Exposure::OneZone)
+    } else if wanted > 2 && crashes < 2 {
+        Some(Exposure::TooFewServers)
     } else {
         None
     }

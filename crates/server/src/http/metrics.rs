@@ -10,7 +10,7 @@ use axum::response::IntoResponse;
 use prometheus::proto::{self, MetricFamily, MetricType};
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use surefoot_node::counters::Durations;
-use surefoot_node::status::{Condition, StoreHealth};
+use surefoot_node::status::{Condition, StoreHealth, crashes_survived};
 
 use super::caller::Shared;
 use crate::api::{HEALTH_NAMES, condition_name, health_name};
@@ -44,6 +44,8 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
         let count = status.shards.iter().filter(|it| health_name(&it.health) == health).count();
         scrape.add("shards", "The cluster's shards.", &[("health", health)], count as f64);
     }
+    let help = "How many servers could crash at once now, and leave every shard served.";
+    scrape.add("crashes_survived", help, &[], crashes_survived(&status.shards).into());
     for (name, zone) in crate::hub::members::by_zone(&status.servers) {
         for (state, count) in [("up", zone.up), ("down", zone.servers - zone.up)] {
             let labels = [("member_zone", name), ("state", state)];
