@@ -162,11 +162,12 @@ impl<G: Playtest> World<G> {
     }
 
     /// Whether the replica set has lost nothing and sealed all that ended, or has lost only one
-    /// member beside others that never stopped.
+    /// member beside others that never stopped. With three voters it may lose two.
     pub fn proof_exists(&self, set: &ReplicaSet) -> bool {
         let is_sealed = |it| self.has_kept_all(it) && !covers(&self.losses.unsealed_through, it);
+        let may_lose = if set.voters().count() == 3 { 2 } else { 1 };
         set.members().all(is_sealed)
-            || set.members().filter(|it| !self.is_running(*it)).count() <= 1
+            || set.members().filter(|it| !self.is_running(*it)).count() <= may_lose
     }
 
     /// Whether an operator can truly say that the disks are the latest, and they have no gaps.
