@@ -7,7 +7,7 @@ use surefoot_game::fixed::Rng;
 use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::{Condition, Status};
-use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
+use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId, Token};
 
 use crate::Setup;
 
@@ -97,6 +97,10 @@ impl Fleet {
             self.founders.sort_unstable();
             self.founders.dedup();
         }
+    }
+
+    pub fn shard_of(&self, session: SessionId) -> ShardId {
+        self.cluster.shard_of(session)
     }
 
     pub fn owner_of(&self, session: SessionId) -> Option<ServerId> {

@@ -42,15 +42,15 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     ensure!(is_full_server || !args.rehearse, "only full-server can be rehearsed");
     let has_cores = thread::available_parallelism()?.get() >= full_server::CORES;
     ensure!(has_cores || args.rehearse || !is_full_server, "it takes 32 cores: try --rehearse");
-    let is_patch = matches!(args.suite, Suite::Patch);
-    let features = is_patch.then_some("--features=test-servers");
+    let has_patches = matches!(args.suite, Suite::Patch | Suite::TwoCrashes);
+    let features = has_patches.then_some("--features=test-servers");
     let is_world = matches!(args.suite, Suite::World);
     let programs = if is_world { "puck-bin --bins --examples" } else { "skyreach-bin" }.split(' ');
     cmd!(shell, "cargo build --quiet --release -p {programs...} {features...}").quiet().run()?;
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
-    let must_fill = matches!(args.suite, Suite::Zones);
-    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill, is_world, is_full_server };
+    let must_fill = matches!(args.suite, Suite::Zones | Suite::TwoCrashes);
+    let lab = Lab { root, target, seed: args.seed, must_fill, is_world, is_full_server };
     shell.create_dir(lab.target.join("trials"))?;
 
     let mut trials = args.suite.trials(args.capacity, args.rehearse);
@@ -81,7 +81,6 @@ struct Lab {
     root: PathBuf,
     target: PathBuf,
     seed: Option<u64>,
-    is_patch: bool,
     /// Whether a trial counts only if the servers turned some players away.
     must_fill: bool,
     is_world: bool,
@@ -126,7 +125,7 @@ impl Lab {
             let (passed, line) = ferry::ride(&self.root, &server, &page)?;
             return Ok(serde_json::json!({ "passed": passed, "line": line }));
         }
-        let program = self.target.join("release").join(if self.is_patch {
+        let program = self.target.join("release").join(if trial.is_patch() {
             "surefoot-next-lab"
         } else if self.is_world {
             "puck-lab"
@@ -137,7 +136,7 @@ impl Lab {
         if let Some(cores) = cores {
             command.args(["-c", cores]).arg(&program);
         }
-        if !self.is_patch {
+        if !trial.is_patch() {
             command.arg("trial").arg(self.root.join(format!("scenarios/{}.toml", trial.scenario)));
             command.arg("--quiet").args(self.seed.map(|seed| format!("--seed={seed}")));
         }

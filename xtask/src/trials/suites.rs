@@ -13,6 +13,10 @@ const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-ra
     storm-sequential storm-strided storm-clustered";
 const ZONE_FAULTS: &str = "zone-dies zone-cut zone-deaf zone-mute zone-lossy zone-flaps";
 const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 12";
+const PAIRS: &str = "pair-successor pair-last-follower pair-followers pair-coordinator \
+    pair-in-handover pair-in-repair";
+const ON_FOUR: &str = "--servers 9 --followers 3";
+const MOMENTS_OF_PATCH: [&str; 5] = ["checking", "closing", "switching", "starting", "opening"];
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
     ("kill", "whole-states", "--full-states"),
@@ -56,6 +60,9 @@ pub enum Suite {
     Patch,
     /// Every fault of a zone, on nine servers in three zones that are offered more than they admit.
     Zones,
+    /// Two of nine servers crash at once, with three followers and more players than are admitted: every
+    /// kind of pair, with zones and without, and during a handover, a repair and a patch.
+    TwoCrashes,
     /// Puck's ferry in two browsers, and its door and its plate under load, each through a kill.
     World,
     /// 50,000 direct players on one server for two minutes, and then its kill. It takes 32 cores.
@@ -66,6 +73,13 @@ pub struct Trial {
     pub name: String,
     pub scenario: &'static str,
     pub flags: String,
+}
+
+impl Trial {
+    /// These have a lab of their own, and no scenario.
+    pub fn is_patch(&self) -> bool {
+        self.name.starts_with("patch-")
+    }
 }
 
 impl Suite {
@@ -109,6 +123,19 @@ impl Suite {
                 each("overload", "+2x-no-seats", &percent(100)),
             ],
             Suite::Zones => vec![each(ZONE_FAULTS, "", &format!("{IN_ZONES} {}", percent(100)))],
+            Suite::TwoCrashes => {
+                let flags = format!("{ON_FOUR} --generators 12 {}", percent(150));
+                let in_patch = |moment| Trial {
+                    name: format!("patch-pair-{moment}"),
+                    scenario: "",
+                    flags: format!("{ON_FOUR} {} --fault two-servers --at {moment}", percent(66)),
+                };
+                vec![
+                    each(PAIRS, "", &flags),
+                    each(PAIRS, "+zones", &format!("{flags} --zones 3 --zone-rtt-ms 2")),
+                    MOMENTS_OF_PATCH.map(in_patch).into(),
+                ]
+            }
             Suite::Saved => (1..=3)
                 .flat_map(|run| ["memory", "disk"].map(|saved| (run, saved)))
                 .map(|(run, saved)| {
@@ -127,7 +154,6 @@ impl Suite {
     }
 }
 
-/// These have a lab of their own, and no scenario.
 fn patches() -> Vec<Trial> {
     let trial = |name: String, flags: String| Trial {
         name: format!("patch-{name}"),
@@ -142,7 +168,7 @@ fn patches() -> Vec<Trial> {
     }));
     trials.push(trial("failing".into(), format!("{usual} --failing")));
     for fault in ["server", "etcd", "store", "command"] {
-        for moment in ["checking", "closing", "switching", "starting", "opening"] {
+        for moment in MOMENTS_OF_PATCH {
             let flags = format!("{usual} --fault {fault} --at {moment}");
             trials.push(trial(format!("{fault}-{moment}"), flags));
         }

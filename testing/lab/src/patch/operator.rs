@@ -20,6 +20,8 @@ const VICTIM: ServerId = ServerId(2);
 pub enum Fault {
     /// One server loses power
     Server,
+    /// Two neighbouring servers are destroyed at once, for good. That needs `--followers 3`
+    TwoServers,
     /// Every member of etcd freezes
     Etcd,
     /// Every machine of the store freezes
@@ -127,6 +129,9 @@ fn strike(rig: &mut Rig, command: &mut Child, fault: Fault, moment: Moment) -> R
     };
     match fault {
         Fault::Server => rig.kill(&[VICTIM], matches!(rig.sandbox, Sandbox::Private))?,
+        Fault::TwoServers => {
+            rig.kill(&[VICTIM, ServerId(VICTIM.0 + 1)], matches!(rig.sandbox, Sandbox::Private))?
+        }
         Fault::Etcd => {
             rig.etcd.as_mut().context("this needs --coordinator etcd")?.set_paused(None, true)
         }
@@ -142,7 +147,7 @@ fn strike(rig: &mut Rig, command: &mut Child, fault: Fault, moment: Moment) -> R
         }
         Fault::Etcd => rig.etcd.iter_mut().for_each(|it| it.set_paused(None, false)),
         Fault::Store => signal_store(rig, Signal::CONT),
-        Fault::Command => {}
+        Fault::TwoServers | Fault::Command => {}
     }
     Ok(())
 }

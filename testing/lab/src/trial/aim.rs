@@ -5,10 +5,11 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use surefoot_load::scenario::Target;
-use surefoot_node::map::ServerId;
+use surefoot_load::scenario::{Partner, Target};
+use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_node::status::ShardStatus;
 use surefoot_server::api::ClusterStatus;
+use surefoot_wire::ShardId;
 
 use crate::rig::{Life, Rig, Server};
 
@@ -69,6 +70,32 @@ pub fn aim(
     };
     let servers = vec![one.context("no server is left to aim at")?];
     Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() })
+}
+
+/// Adds the server that is such a `partner` of the one struck in the most shards.
+pub fn add_partner(struck: &mut Struck, partner: Partner, rig: &Rig) -> Result<()> {
+    let is_struck = |worker: &WorkerId| struck.servers.contains(&worker.server);
+    let partners = Vec::from_iter(struck.shards_before.iter().flat_map(|shard| {
+        let (followers, leads) = (&shard.followers[..], shard.leader.iter().any(is_struck));
+        match partner {
+            Partner::Successor if leads => followers.first_chunk::<1>().map_or(&[][..], |it| it),
+            Partner::LastFollower if leads => followers.last_chunk::<1>().map_or(&[][..], |it| it),
+            Partner::FellowFollower if followers.iter().any(is_struck) => followers,
+            _ => &[],
+        }
+    }));
+    let count = |id| partners.iter().filter(|it| it.server == id).count();
+    let second = best(rig, &struck.servers, count).filter(|id| count(*id) > 0);
+    struck.servers.push(second.context("the target has no such partner")?);
+    Ok(())
+}
+
+/// The shards that had two followers among those struck.
+pub fn lost_two_followers(struck: &Struck) -> Vec<ShardId> {
+    let lost = |shard: &ShardStatus| {
+        shard.followers.iter().filter(|it| struck.servers.contains(&it.server)).count()
+    };
+    struck.shards_before.iter().filter(|it| lost(it) >= 2).map(|it| it.id).collect()
 }
 
 /// The server that shared the most shards with those struck.

@@ -146,6 +146,7 @@ impl<'a> Faults<'a> {
         }
         let due = generators.elapsed();
         let struck = self.aim(fault, rig, status)?;
+        let shards = fault.with.map_or(Vec::new(), |_| aim::lost_two_followers(&struck));
         let (ids, etcd_member) = (struck.servers.clone(), struck.etcd_member);
         self.struck.insert(index, struck);
         let is_up = |id: &ServerId| matches!(rig.server(*id).life, Life::Starting | Life::Running);
@@ -162,7 +163,7 @@ impl<'a> Faults<'a> {
             Action::AwaitCrash => due.max(now.saturating_sub(HANGS_FOR)),
             _ => now,
         };
-        generators.fault_hit_at(began, index, Hit { servers: victims, ..Hit::default() });
+        generators.fault_hit_at(began, index, Hit { servers: victims, shards, ..Hit::default() });
         match fault.action {
             Action::Kill | Action::AwaitCrash | Action::Restart | Action::Stop => {
                 rig.etcd.iter_mut().zip(etcd_member).for_each(|(etcd, member)| etcd.kill(member));
@@ -256,7 +257,9 @@ impl<'a> Faults<'a> {
                 let id = fault.target.earlier_fault();
                 let earlier = self.list.iter().position(|other| Some(other.id.as_str()) == id);
                 let earlier = earlier.and_then(|index| self.struck.get(&index));
-                return aim::aim(&fault.target, earlier, rig, status, &mut self.random);
+                let mut struck = aim::aim(&fault.target, earlier, rig, status, &mut self.random)?;
+                fault.with.map(|it| aim::add_partner(&mut struck, it, rig)).transpose()?;
+                return Ok(struck);
             }
         };
         Ok(Struck { servers, etcd_member: None, shards_before: status.shards.clone() })

@@ -30,6 +30,8 @@ pub struct Fault {
     /// To whom.
     #[serde(default)]
     pub target: Target,
+    /// A second server that a `kill` takes at the same moment. Three followers survive that (Z2).
+    pub with: Option<Partner>,
     /// What a restarted server finds on its disk.
     #[serde(default)]
     pub disk: Disk,
@@ -158,6 +160,18 @@ pub enum Target {
     Peer(String),
 }
 
+/// The second server of a pair, by what it is to the first in the most shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Partner {
+    /// The preferred successor in shards that the first leads.
+    Successor,
+    /// The last follower in those.
+    LastFollower,
+    /// Another follower of the shards that the first follows.
+    FellowFollower,
+}
+
 /// What a restarted server finds on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -215,6 +229,7 @@ impl Fault {
             for_s: None,
             action,
             target,
+            with: None,
             disk: Disk::default(),
             drop: Cut::default(),
             loss: None,

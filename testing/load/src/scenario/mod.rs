@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::stage::RECOVERY;
-pub use fault::{Action, Cut, Disk, Expect, Fault, Resource, Target, Throttle};
+pub use fault::{Action, Cut, Disk, Expect, Fault, Partner, Resource, Target, Throttle};
 pub use mtu::Mtu;
 pub use parse::ScenarioError;
 pub use population::{

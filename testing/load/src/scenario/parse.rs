@@ -155,7 +155,21 @@ fn check_fault_keys(scenario: &Scenario, source: &Source) -> Result<(), Scenario
         let only = "a `throttle` needs it, and no other action takes it";
         let (is_partition, partitions_only) =
             (it.action == Action::Partition, "only a `partition` takes it");
+        let kills_one_server = it.action == Action::Kill
+            && !scenario.hits_store(it)
+            && !matches!(
+                it.target,
+                super::Target::All
+                    | super::Target::Relay
+                    | super::Target::View
+                    | super::Target::Zone
+            );
         let rules = [
+            (
+                it.with.is_some() && !kills_one_server,
+                "with",
+                "only a `kill` of one server takes it",
+            ),
             (!is_partition && it.loss.is_some(), "loss", partitions_only),
             (
                 it.loss.is_some_and(|it| !(0.0..=0.999).contains(&it)),
