@@ -11,7 +11,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Stopped time](decisions/stopped-time.md) | How a player hovered by logging in, a token from the future, and the way back from a long silence | Partly superseded by [search-in-rare-paths](decisions/search-in-rare-paths.md) |
 | [What "saved" means](decisions/saved.md) | Memory against disk, and what each survives | Partly superseded by [one-rule](decisions/one-rule.md) |
 | [Takeover](decisions/takeover.md) | The owner, or every follower; why one disk is never proof | Partly superseded by [one-rule](decisions/one-rule.md) and [quorum](decisions/quorum.md) |
-| [One quorum](decisions/quorum.md) | Voters and learners, why a zone is one failure, and what four replicas would cost. [The tests that changed](test-reviews/zones.md) | Current |
+| [One quorum](decisions/quorum.md) | Voters and learners, why a zone is one failure, and what four replicas would cost. [The tests that changed](test-reviews/zones.md) | Partly superseded by [four-replicas](decisions/four-replicas.md) |
+| [Four replicas, saved on three](decisions/four-replicas.md) | Any two crashes at once, why a straggler is named and not waited for, and what it costs | Current |
 | [Placement by failure domain](decisions/placement-by-domain.md) | Servers and zones of any size, room for a zone's loss, relays with several addresses, and servers that retire themselves | Partly superseded by [the-reserve](decisions/the-reserve.md) |
 | [Zones at peak](decisions/zones-at-peak.md) | What a zone's faults broke at the load that is admitted: handovers that waited for etcd, needless moves, and uneven shards | Current |
 | [The reserve](decisions/the-reserve.md) | Why admission let too many in after a cut, on shared cores and with zones, and too few after a restart | Current |
