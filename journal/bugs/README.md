@@ -204,6 +204,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`rotten-row-bars-backup`](rotten-row-bars-backup.md) | Mended |
 | [`restore-stops-at-bad-row`](restore-stops-at-bad-row.md) | Mended |
 | [`nested-prefix`](nested-prefix.md) | Mended |
+| [`nested-prefix-admitted`](nested-prefix-admitted.md) | Mended |
 | [`new-etcd-members-unseen`](new-etcd-members-unseen.md) | Mended |
 | [`view-forgets-servers`](view-forgets-servers.md) | Mended |
 | [`silent-websocket`](silent-websocket.md) | Mended |

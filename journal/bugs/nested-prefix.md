@@ -16,11 +16,11 @@ Every key under the prefix was followed. When the other cluster deleted its spen
 
 ## Fix
 
-A key that is one of a cluster's with something before it never enters the mirror (`coordinator/src/nested.rs`). Such keys in a server's file of seen versions are ignored.
+A key that is one of a cluster's with something before it never enters the mirror (`coordinator/src/keys.rs`). Such keys in a server's file of seen versions are ignored.
 
 ## Elsewhere
 
-That covers snapshots and watches, and prefixes such as `world1` and `world10`. A new kind of key must be added to the list there.
+That covers snapshots and watches, and prefixes such as `world1` and `world10`. A kind of key [was later forgotten](nested-prefix-admitted.md), which is no longer possible.
 
 ## Tests
 

@@ -8,14 +8,8 @@ use surefoot_types::incident::Incident;
 use surefoot_types::map::{Cluster, ReleaseMark, ServerId};
 
 use crate::Coordinator;
+use crate::keys::{ADMITTED, ADOPTED, BUILD, CLUSTER};
 use crate::records::write;
-
-pub(crate) const CLUSTER_KEY: &str = "cluster";
-const FIRST_BUILD_KEY: &str = "build/first";
-const PLANNED_QUARANTINE_KEY: &str = "build/quarantine";
-const ADMITTED_OPEN_KEY: &str = "admitted/open";
-const DRAINS_KEY: &str = "build/drains";
-const ADOPTED_PATCHES_KEY: &str = "adopted/patches";
 
 /// What the key `cluster` holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +107,7 @@ impl ClusterRecord {
 impl Coordinator {
     /// The cluster's record, once it has been founded.
     pub fn cluster_record(&self) -> Option<ClusterRecord> {
-        let entry = self.kv.get(CLUSTER_KEY)?;
+        let entry = self.kv.get(&CLUSTER.key())?;
         ClusterRecord::parse(entry.version, &entry.value).ok()
     }
 
@@ -143,7 +137,7 @@ impl Coordinator {
         let patch = Some(Patch { count, build, stage, founded_as, mark, last_open });
         let cluster = Cluster { game, ..record.cluster.clone() };
         let next = ClusterRecord { cluster, patch, version: record.version + 1 };
-        let write = write(CLUSTER_KEY.into(), record.version, &next);
+        let write = write(CLUSTER.key(), record.version, &next);
         ensure!(self.kv.settle(&write)?.value == write.value, "another `patch` is running");
         Ok(next)
     }
@@ -181,32 +175,32 @@ impl Coordinator {
 
     /// Notes that `admit_build` has let this release of Surefoot save into an open world.
     pub fn note_admission_while_open(&self) -> Result<()> {
-        self.kv.settle(&write(ADMITTED_OPEN_KEY.into(), 0, &true)).map(drop)
+        self.kv.settle(&write(ADMITTED.key("open"), 0, &true)).map(drop)
     }
 
     /// Whether that has been noted. No earlier release is then a way back, although no patch has replaced it.
     pub fn has_admitted_while_open(&self) -> bool {
-        self.kv.get(ADMITTED_OPEN_KEY).is_some()
+        self.kv.get(&ADMITTED.key("open")).is_some()
     }
 
     /// Notes that the game was patched in the cluster whose player store this one adopts.
     pub fn note_adopted_patches(&self) -> Result<()> {
-        self.set(ADOPTED_PATCHES_KEY, &true)
+        self.set(ADOPTED.key("patches"), &true)
     }
 
     /// Whether that has been noted. The record's own count of patches begins again at 0.
     pub fn has_adopted_patches(&self) -> bool {
-        self.kv.get(ADOPTED_PATCHES_KEY).is_some()
+        self.kv.get(&ADOPTED.key("patches")).is_some()
     }
 
     /// Keeps the failures that a dry run has found, in place of any earlier release's.
     pub fn plan_quarantine(&self, release: &str, incidents: &[Incident]) -> Result<()> {
-        self.set(PLANNED_QUARANTINE_KEY, &(release, incidents))
+        self.set(BUILD.key("quarantine"), &(release, incidents))
     }
 
     /// The release for which failures were last kept, and those.
     pub fn planned_quarantine(&self) -> Result<(String, Vec<Incident>)> {
-        let entry = self.kv.get(PLANNED_QUARANTINE_KEY);
+        let entry = self.kv.get(&BUILD.key("quarantine"));
         Ok(entry.map(|it| serde_json::from_str(&it.value)).transpose()?.unwrap_or_default())
     }
 
@@ -215,31 +209,30 @@ impl Coordinator {
         if self.planned_drains(release)? == servers {
             return Ok(());
         }
-        self.set(DRAINS_KEY, &(release, servers))
+        self.set(BUILD.key("drains"), &(release, servers))
     }
 
     /// Those that were kept for this release.
     pub fn planned_drains(&self, release: &str) -> Result<Vec<ServerId>> {
-        let Some(entry) = self.kv.get(DRAINS_KEY) else { return Ok(Vec::new()) };
+        let Some(entry) = self.kv.get(&BUILD.key("drains")) else { return Ok(Vec::new()) };
         let (planned_for, servers): (String, _) = serde_json::from_str(&entry.value)?;
         Ok(if planned_for == release { servers } else { Vec::new() })
     }
 
     /// Notes that `ours` is the first build to serve in this cluster, unless another was.
     pub fn offer_first_build(&self, ours: &str) -> Result<()> {
-        self.kv.settle(&write(FIRST_BUILD_KEY.into(), 0, &ours)).map(drop)
+        self.kv.settle(&write(BUILD.key("first"), 0, &ours)).map(drop)
     }
 
     /// The first build that served in this cluster.
     pub fn first_build(&self) -> Option<String> {
-        serde_json::from_str(&self.kv.get(FIRST_BUILD_KEY)?.value).ok()
+        serde_json::from_str(&self.kv.get(&BUILD.key("first"))?.value).ok()
     }
 
     /// After how many patches this build was first admitted, if it ever was.
     pub fn first_admission(&self, build: &str) -> Option<u32> {
         // Before there were patches, the key held `true`.
-        let noted =
-            || self.kv.get(&format!("build/{build}")).map(|it| it.value.parse().unwrap_or(0));
+        let noted = || self.kv.get(&BUILD.key(build)).map(|it| it.value.parse().unwrap_or(0));
         self.first_build().filter(|first| first == build).map(|_| 0).or_else(noted)
     }
 
@@ -251,7 +244,7 @@ impl Coordinator {
 
     /// Lets servers of this build start until the next switch, unless it was admitted before the last.
     pub fn admit_build(&self, record: &ClusterRecord, build: &str) -> Result<()> {
-        self.kv.settle(&write(format!("build/{build}"), 0, &record.patches())).map(drop)
+        self.kv.settle(&write(BUILD.key(build), 0, &record.patches())).map(drop)
     }
 }
 

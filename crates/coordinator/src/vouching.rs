@@ -12,6 +12,7 @@ use surefoot_game::Era;
 use surefoot_types::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
+use crate::keys::{ANSWER, QUESTION};
 use crate::records::write;
 use crate::roll_call::{Doubt, Post, RollCall, StoreCheck, in_new_era};
 use crate::{Coordinator, Entry, Record, Versions};
@@ -257,10 +258,8 @@ impl Post {
 
     fn into_write(self) -> crate::Write {
         match self {
-            Post::Question(id, version, it) => {
-                write(format!("question/{}", id.0), version - 1, &it)
-            }
-            Post::Answer(version, nonces) => write("answer".into(), version - 1, &nonces),
+            Post::Question(id, version, it) => write(QUESTION.key(id.0), version - 1, &it),
+            Post::Answer(version, nonces) => write(ANSWER.key(), version - 1, &nonces),
             Post::Objection(..) => unreachable!("a roll call makes no objection"),
         }
     }

@@ -21,7 +21,7 @@ use tonic::{Code, Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::proto::*;
-use crate::nested::is_nested;
+use crate::keys::is_nested;
 use crate::{Config, Entry, Write};
 
 const KEYS_PER_PAGE: i64 = 1_000;

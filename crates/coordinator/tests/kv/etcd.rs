@@ -397,3 +397,21 @@ fn a_cluster_whose_prefix_begins_with_ours_is_ignored() {
     assert!(ours.versions().is_empty() && !ours.is_given_up());
     assert_eq!(ours.lost_write(&theirs), None);
 }
+
+#[test]
+fn a_nested_cluster_that_has_admitted_a_build_can_be_removed() {
+    let etcd = EtcdCluster::start(1);
+    let ours = Coordinator::connect(&etcd.config(0), None).unwrap();
+    let catch_up = || ours.catch_up(WorkerId { server: ServerId(1), index: 0 }).unwrap();
+    for more in ["staging/", "0"] {
+        let other = connect(&Config { prefix: format!("surefoot/{more}"), ..etcd.config(0) });
+        other.settle(&write("admitted/open", 0, "true")).unwrap();
+    }
+    catch_up();
+    // Those are the two keys.
+    for key in ["c3VyZWZvb3Qvc3RhZ2luZy9hZG1pdHRlZC9vcGVu", "c3VyZWZvb3QvMGFkbWl0dGVkL29wZW4="] {
+        etcd.call("kv/deleterange", &format!(r#"{{"key": "{key}"}}"#));
+    }
+    catch_up();
+    assert!(!ours.is_given_up());
+}
