@@ -263,6 +263,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-lossy-leader-stays`](slow-lossy-leader-stays.md) | Open |
 | [`queue-delays-carrier`](queue-delays-carrier.md) | Mended |
 | [`balance-moves-in-shortage`](balance-moves-in-shortage.md) | Open |
+| [`handover-stops-idle-time`](handover-stops-idle-time.md) | Mended |
 
 ### The demo and the tutorial
 

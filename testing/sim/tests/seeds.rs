@@ -47,6 +47,12 @@ fn fifty_servers_ride_out_crashes() {
 }
 
 #[test]
+fn a_planned_handover_stops_no_players_time() {
+    let faults = Some(vec![Fault::Add, Fault::Drain]);
+    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 0..150);
+}
+
+#[test]
 fn a_fault_within_one_zone_is_a_single_fault() {
     use Fault::*;
     let faults = Some(vec![ZoneCrash, ZoneCut, ZoneDeaf, ZoneMute, ZoneLossy, ZoneFlap]);

@@ -41,6 +41,16 @@ const LINGER: Duration = Duration::from_secs(1);
 /// reach us, and a worker that most of its players cannot reach should not lead.
 const BRIEF_DETOUR: Duration = Duration::from_millis(600);
 
+/// For a new leader after a handover with no fault. A hold would stop the time of whoever withholds its
+/// inputs. But credit far beyond the grace shows that the last leader had cause for one, which then stays.
+pub fn go_on_without_hold<G: Game>(serving: &mut Serving<G>) {
+    let sessions = &serving.replica.sessions;
+    let playing = sessions.iter().filter(|(_, it)| it.playing);
+    if playing.map(|(_, it)| it.credit(sessions.clock)).max() <= Some(GRACE + MOST_LAG / 2) {
+        serving.players.sweep.end_hold();
+    }
+}
+
 /// Called about once a tick.
 pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     let now = serving.cx.env.now;

@@ -35,6 +35,10 @@ impl Sweep {
         self.fillers_held_until = now + FILLER_HOLD;
     }
 
+    pub fn end_hold(&mut self) {
+        self.fillers_held_until = Time(0);
+    }
+
     pub fn holds_fillers(&self, now: Time) -> bool {
         now < self.fillers_held_until
     }
