@@ -68,7 +68,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tombstone-skips-migration`](tombstone-skips-migration.md) | Mended |
 | [`slow-link-voids-kick`](slow-link-voids-kick.md) | Mended |
 | [`float-fact-changes`](float-fact-changes.md) | Mended |
-| [`unannounced-events`](unannounced-events.md) | Open |
+| [`unannounced-events`](unannounced-events.md) | Mended |
 | [`backlog-forgotten-at-failover`](backlog-forgotten-at-failover.md) | Mended |
 | [`backup-overwritten-in-restore`](backup-overwritten-in-restore.md) | Mended |
 | [`restore-drops-held-commands`](restore-drops-held-commands.md) | Mended |

@@ -1,10 +1,34 @@
 # `unannounced-events`
 
-Open. Rules in C that do not call `surefoot_emitting` can lose or repeat events when they reset their player. So can rules that emit on a thread of their own. In such rules in C, a rare halt can give a false gap. If they check their events against the rest of the state, any halt can, and servers may restart themselves.
+Mended. Rules in C that did not call `surefoot_emitting` lost or repeated events when they reset their player. A rare halt gave a false gap, and servers could restart themselves.
 
-It is what [`reset-wipes-own-events`](reset-wipes-own-events.md), [`checkpoint-hides-events`](checkpoint-hides-events.md) and [`altered-event-overruns-table`](altered-event-overruns-table.md) leave. It shows as the first two did, or as [`plain-fields-hide-events`](plain-fields-hide-events.md) and [`respawn-overflow-has-no-gap`](respawn-overflow-has-no-gap.md) did. An event from another thread is lost if the reset leaves the count as it was.
+## How it showed
 
-No cure is possible in the engine alone. A write that the same call then wipes leaves no trace, and a compiler may leave it out of the program.
-A respawn that leaves the field as it was [can be found only on a state that the rules did not make](../decisions/finding-events.md#marks-that-rules-can-bear). Rules that crash on such a state [are shown none](spare-slot-ends-server.md), so their respawns are not found, and their halts cannot be told from respawns.
+A tester, a model, ran rules that emit "died" and then respawn their player, on real servers with no fault. They lost 24 of 60 events, with no gap, in 4 runs of 4.
 
-The two tests that begin `rules_that_announce_nothing`, in `crates/node/tests/behaviour/respawns.rs`, are expected to fail.
+It was what [`reset-wipes-own-events`](reset-wipes-own-events.md), [`checkpoint-hides-events`](checkpoint-hides-events.md) and [`altered-event-overruns-table`](altered-event-overruns-table.md) left.
+
+## Cause
+
+The owner guessed such rules' events from the states before and after each call. A write that the same call then wipes leaves no trace, and a compiler may leave it out of the program.
+
+## Fix
+
+The guessing [is gone](../decisions/finding-events.md#no-more-guessing). Rules that have events must announce them.
+
+- A library that has events, and does not export `surefoot_emitting`, is not loaded. The message gives the two lines to add.
+- One that exports it, but writes events in the fingerprint's run and announces none, is refused by `serve`, `stage` and `patch`.
+- An event that still comes unannounced in play is given, together with a gap.
+
+Announcing changes no state, so the game's identity stays, and its stored data opens.
+
+## What is left
+
+The guide now forbids both of these, and no server can see them:
+
+- An emit on a thread of the game's own, in a call that also resets the player, can be lost in silence.
+- So can one that rules in C forget to announce, in such a call, if they announce all their others.
+
+## Tests
+
+In `sdk/host/tests/tally/events.rs`: `rules_that_do_not_announce_their_events_are_neither_served_nor_staged`, `an_event_that_a_respawn_wipes_in_the_same_step_is_given` and `what_5205a21d_stored_of_such_rules_opens_once_they_announce`.

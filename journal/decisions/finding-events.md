@@ -7,7 +7,7 @@ So no function of the two states can find the events. [`respawn-loses-events`](.
 
 ## The options
 
-The last two were built first. [Announcing](#announcing-events) has since taken over, but for rules in C that do not.
+The last two were built first. [Announcing](#announcing-events) has since taken over, and [the guessing is gone](#no-more-guessing).
 
 | Option | Why not |
 | --- | --- |
@@ -68,3 +68,23 @@ The fourth mark crashed sound rules too (`spare-slot-ends-server`). No mark suit
 
 A crash in the rehearsal is sure evidence, and its absence is not. So the two marks that find events are used unless they have crashed. The one that only rules out a gap is used only if it has passed at a halt.
 If the run meets no event, the mark is a made-up one. Rules that crash only because of that value lose a trial which they could have borne.
+
+## No more guessing
+
+All of the above still [lost 24 events of 60](../bugs/unannounced-events.md), with no fault. So rules that do not announce are now refused. The marks, their rehearsal in a forked child, and the restart without a mark went with the guessing.
+
+| Option | Why not |
+| --- | --- |
+| Warn, and go on guessing | The default would still lose confirmed events |
+| Refuse only if the variable is not exported | Rules that declare it and never call it would pass. So the fingerprint's run listens too |
+| Refuse in clients too | Only servers listen, and every client would have to be rebuilt |
+
+One case is still in doubt after announcing. A respawn is built on a copy, emits there what the player's field already holds, and is then either assigned or thrown away. The two end with the same field.
+
+| For rules in C | Why not |
+| --- | --- |
+| Keep the trial for this case | It needs the rehearsal, the forks and the restarts, since such rules can read their ring |
+| Count the event | Rules that only compute a spawn would have one invented at every step |
+| **Count it if the call's own emits show that the count fell, and otherwise report a gap** | Such a respawn costs a gap, where a trial used to find it. Emitting after the assignment avoids that |
+
+Rules in Rust keep the trial, in 15 lines. They cannot read their ring, so to them it is the same state, and the answer is exact.

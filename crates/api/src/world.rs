@@ -179,7 +179,7 @@ pub struct Gap {
     /// The shard.
     #[schema(value_type = u16)]
     pub shard: ShardId,
-    /// How many were dropped, because too many were unacknowledged, or one step emitted too many. A respawn that may have hidden some, in rules in C, counts as one.
+    /// How many were dropped, because too many were unacknowledged, or one step emitted too many. A step in C whose events are in doubt counts as one.
     pub dropped: u64,
     /// Whether an accepted loss or a restore may have taken others.
     pub follows_loss: bool,

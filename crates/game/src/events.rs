@@ -2,8 +2,6 @@
 
 mod finding;
 mod listener;
-mod marks;
-mod resets;
 
 use std::fmt;
 
@@ -12,11 +10,14 @@ use serde::{Serialize, Serializer};
 
 pub use self::finding::FoundEvents;
 pub use self::listener::EventListener;
-pub use self::marks::{Marks, Sandbox};
-pub use self::resets::ResetWatch;
 
 /// The largest event.
 pub const MAX_EVENT_BYTES: usize = 64;
+
+/// Why rules in C are refused whose library exports the hook, and which write events without it.
+pub(crate) const UNANNOUNCED: &str = "the rules write events without announcing them. Just before each, \
+    and on the same thread, call `if (surefoot_emitting) surefoot_emitting(&state->count, &event, \
+    sizeof event);`. See docs/world.md";
 
 /// Room for `N` events of the type `E` in each step. Make it a field of the state, and name that in
 /// [`Game::events`](crate::Game::events). It begins as zeros.
@@ -44,10 +45,9 @@ pub struct EventsLayout {
     pub slots: usize,
     /// The size of each.
     pub event_bytes: usize,
-    /// Whether the game tells the [`EventListener`] of each. Otherwise they are inferred from the states.
-    pub is_announced: bool,
-    /// Whether the game has no way to read an event that it has emitted, as with [`Events`].
-    pub is_opaque: bool,
+    /// Whether the rules write the ring themselves, and tell the [`EventListener`] of each event through
+    /// a hook. That is so for rules in C that a server has loaded.
+    pub is_hooked: bool,
     /// Shows an event to the backend, if the game can.
     pub to_json: fn(&[u8]) -> Option<serde_json::Value>,
 }
@@ -57,14 +57,8 @@ impl<E: Pod, const N: usize> Events<E, N> {
     /// events, the earliest are dropped, and the backend is told of a gap.
     #[inline]
     pub fn emit(&mut self, event: E) {
-        let ring =
-            |most: usize| &bytes_of(self)[size_of::<u64>()..][..most.min(size_of::<[E; N]>())];
-        EventListener::announce(
-            std::ptr::from_ref(self).addr(),
-            self.count,
-            bytes_of(&event),
-            ring,
-        );
+        let (field, ring) = (std::ptr::from_ref(self).addr(), &bytes_of(self)[size_of::<u64>()..]);
+        EventListener::announce(field, self.count, bytes_of(&event), ring);
         self.ring[(self.count % N as u64) as usize] = event;
         self.count = self.count.wrapping_add(1);
     }
@@ -99,8 +93,7 @@ impl EventsLayout {
             offset: offset_of_field(field),
             slots: N,
             event_bytes: size_of::<E>(),
-            is_announced: true,
-            is_opaque: true,
+            is_hooked: false,
             to_json: |bytes| serde_json::to_value(try_pod_read_unaligned::<E>(bytes).ok()?).ok(),
         }
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytemuck::bytes_of;
 
+use crate::events::UNANNOUNCED;
 use crate::fixed::Rng;
 use crate::surroundings::{MISUSED, spawn_in_made_up_world};
 use crate::{Digest, Game, SessionId, SurroundingsLayout, extrapolation};
@@ -64,6 +65,8 @@ struct Progress {
     /// What the game is working on, or was last.
     call: Option<Call>,
     has_misused_surroundings: bool,
+    /// Whether the rules have written events, and announced none so far.
+    is_silent: bool,
     extrapolation: u32,
 }
 
@@ -78,7 +81,8 @@ pub(crate) struct Findings {
 
 impl Progress {
     fn findings(&self) -> Findings {
-        let verdict = if self.has_misused_surroundings { Err(MISUSED) } else { Ok(()) };
+        let faults = [(self.has_misused_surroundings, MISUSED), (self.is_silent, UNANNOUNCED)];
+        let verdict = faults.into_iter().find(|it| it.0).map_or(Ok(()), |it| Err(it.1));
         Findings { rules: Digest::finish(&self.hasher), extrapolation: self.extrapolation, verdict }
     }
 }
@@ -124,6 +128,8 @@ pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor
 /// Plays a few players, and hashes their states. After a panic it goes on from the state before.
 fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
     let mut turns = Vec::new();
+    // It listens to no state of the run, so it hears each event as one on a copy.
+    let hooked = game.events().filter(|it| it.is_hooked).map(|it| (it, it.listen(&0_u8)));
     for player in 0..PLAYERS {
         let mut rng = Rng::new(player);
         lock(progress).call = Some(Call::Spawn { player });
@@ -153,6 +159,11 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
                 }
                 next
             });
+            if let Some((layout, listener)) = &hooked {
+                let has_written = states.iter().any(|it| layout.count(bytes_of(it)) > 0);
+                let progress = &mut *lock(progress);
+                progress.is_silent = (progress.is_silent || has_written) && !listener.has_heard();
+            }
             turns.push(states);
             let is_kept = |(layout, next): (SurroundingsLayout, &G::State)| {
                 let steps = u64::from(STEPS_PER_INPUT) + 1;

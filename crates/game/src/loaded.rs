@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use crate::fingerprint::{Findings, Portable, fingerprint};
-use crate::{Game, Identity, Marks, Supervisor};
+use crate::{Game, Identity, Supervisor};
 
 /// A [`Game`] that is ready to play, and its [`Identity`].
 ///
@@ -15,7 +15,6 @@ pub struct Loaded<G> {
     world_seed: u64,
     identity: Identity,
     extrapolation: u32,
-    marks: Marks,
 }
 
 impl<G: Game> Loaded<G> {
@@ -59,7 +58,7 @@ impl<G: Game> Loaded<G> {
         let game = Arc::new(game);
         let Findings { rules, extrapolation, verdict } = fingerprint(&game, supervisor);
         let identity = Identity::of(&*game, rules, world_seed, world_file);
-        (Loaded { game, world_seed, identity, extrapolation, marks: Marks::default() }, verdict)
+        (Loaded { game, world_seed, identity, extrapolation }, verdict)
     }
 
     /// The game alone.
@@ -80,16 +79,6 @@ impl<G: Game> Loaded<G> {
     /// The fingerprint of its [`Game::extrapolate`], or 0 if it has none, or one that has failed.
     pub fn extrapolation(&self) -> u32 {
         self.extrapolation
-    }
-
-    /// Notes which marks a server may use to find its events.
-    pub fn with_marks(self, marks: Marks) -> Self {
-        Loaded { marks, ..self }
-    }
-
-    /// Those marks.
-    pub fn marks(&self) -> Marks {
-        self.marks
     }
 }
 

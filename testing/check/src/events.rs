@@ -90,8 +90,7 @@ mod tests {
             offset: 0,
             slots: 1,
             event_bytes: 1,
-            is_announced: false,
-            is_opaque: false,
+            is_hooked: false,
             to_json: |_| None,
         };
         let (session, state) = (SessionId(1), [1, 0, 0, 0, 0, 0, 0, 0, 7]);

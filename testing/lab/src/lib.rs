@@ -93,7 +93,7 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
             Ok(hash.inspect(|hash| println!("every replay matched; hash {hash:016x}")).is_ok())
         }
         Command::Sim(sim) => {
-            Ok(surefoot_sim::run::<G>(&sim, surefoot_net::thread::returns_in_a_child))
+            Ok(surefoot_sim::run::<G>(&sim))
         }
     }
 }

@@ -15,8 +15,8 @@ struct Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command { args, puck: true } => surefoot_sim::run::<puck::Puck>(&args, |_| None),
-        Command { args, puck: false } => surefoot_sim::run::<skyreach::Skyreach>(&args, |_| None),
+        Command { args, puck: true } => surefoot_sim::run::<puck::Puck>(&args),
+        Command { args, puck: false } => surefoot_sim::run::<skyreach::Skyreach>(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use surefoot_game::{Playtest, Sandbox};
+use surefoot_game::Playtest;
 
 use crate::{Fixed, Simulator, trace};
 
@@ -25,8 +25,8 @@ pub struct Args {
 }
 
 /// Runs the seeds and prints what came of them. Returns whether all passed.
-pub fn run<G: Playtest>(args: &Args, sandbox: Sandbox) -> bool {
-    let simulator = Simulator::<G>::new(args.fixed.clone()).rehearsed_in(sandbox);
+pub fn run<G: Playtest>(args: &Args) -> bool {
+    let simulator = Simulator::<G>::new(args.fixed.clone());
     if let Some(level) = args.trace {
         let passes = |seed| {
             let outcome = trace::shown(level, || simulator.run(seed));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Mutex, Once};
 
-use surefoot_game::{Loaded, Marks, PLANTED_PANIC, Playtest, Sandbox, Time};
+use surefoot_game::{Loaded, PLANTED_PANIC, Playtest, Time};
 use surefoot_node::map::ServerId;
 
 use crate::plan::{Fixed, Plan};
@@ -24,12 +24,6 @@ impl<G: Playtest> Simulator<G> {
     pub fn new(fixed: Fixed) -> Self {
         hush_planted_panics();
         Simulator { game: Loaded::new(WORLD_SEED), fixed }
-    }
-
-    /// Has its servers use only the marks that the rules bear, as real ones do.
-    pub fn rehearsed_in(self, sandbox: Sandbox) -> Self {
-        let marks = Marks::borne_by(&*self.game, sandbox);
-        Simulator { game: self.game.with_marks(marks), ..self }
     }
 
     /// Runs one seed. A panic anywhere in it is a failure like any other.

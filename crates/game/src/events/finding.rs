@@ -1,10 +1,9 @@
 //! Which events a step or a command has emitted, given that it may also have reset the field.
 
-use bytemuck::{Pod, bytes_of};
+use bytemuck::{Pod, bytes_of, bytes_of_mut};
 
+use super::EventsLayout;
 use super::listener::{self, Emit, EventListener};
-use super::resets::{Call, ResetWatch, is_blank};
-use super::{EventsLayout, Marks};
 
 /// What one step or command has emitted.
 #[derive(Debug, Default, PartialEq)]
@@ -13,7 +12,7 @@ pub struct FoundEvents {
     pub overwritten: u64,
     /// The others.
     pub kept: Vec<Vec<u8>>,
-    /// Whether a reset may have hidden more.
+    /// Whether there may have been more, which the backend is then told as a gap.
     pub is_unsure: bool,
 }
 
@@ -25,45 +24,30 @@ impl EventsLayout {
     }
 
     /// What the call that was just listened to has emitted, as it made `after` of `before`. `repeat`
-    /// makes the same call on a state with that mark, and says whether it returned.
+    /// makes the same call on another state, and says whether it returned.
     #[inline(always)]
     pub fn emitted<S: Pod>(
         self,
-        watch: &mut ResetWatch,
         (before, after): (&S, &S),
-        mut repeat: impl FnMut(&mut S, Marks) -> bool,
+        repeat: impl FnOnce(&mut S) -> bool,
     ) -> Option<FoundEvents> {
-        let (old, new) = (bytes_of(before), bytes_of(after));
-        let (had, has) = (self.count(old), self.count(new));
-        let call = Call { layout: self, before, after };
-        let found = if listener::has_heard() {
-            self.heard(old, new, || watch.was_reset(call, true, repeat))
-        } else if self.is_announced && (had == has || self.checkpoint(old, new, has) == has) {
-            return None;
-        } else {
-            let verdict = watch.was_reset(call, false, &mut repeat);
-            let was_reset = verdict == Some(true);
-            let first = if was_reset { self.checkpoint(old, new, has) } else { had };
-            let (overwritten, kept) = self.since(first, new);
-            let is_unsure = !was_reset && watch.may_have_missed(call, verdict, repeat);
-            FoundEvents { overwritten, kept: kept.map(Vec::from).collect(), is_unsure }
-        };
-        watch.note_events(&found.kept);
-        Some(found)
+        let is_quiet =
+            !listener::has_heard() && self.count(bytes_of(before)) == self.count(bytes_of(after));
+        (!is_quiet).then(|| self.heard((before, after), repeat))
     }
 
     /// Every emit on the player's own state counts. One on a copy counts if the state has ended up with it.
     #[cold]
-    fn heard(
+    fn heard<S: Pod>(
         self,
-        old: &[u8],
-        new: &[u8],
-        was_reset: impl FnOnce() -> Option<bool>,
+        (before, after): (&S, &S),
+        repeat: impl FnOnce(&mut S) -> bool,
     ) -> FoundEvents {
-        let (heard, was_reset) = (listener::take(), std::cell::LazyCell::new(was_reset));
+        let (old, new, heard) = (bytes_of(before), bytes_of(after), listener::take());
         let (had, has) = (self.count(old), self.count(new));
         let oldest_held = has.saturating_sub(self.slots as u64);
         let own = Vec::from_iter(heard.emits.iter().filter(|it| it.is_own));
+        let was_reset = std::cell::LazyCell::new(|| self.was_reset((before, after), &own, repeat));
         let mut is_unsure = false;
         let mut is_adopted = |copy: &Emit| {
             !own.iter().any(|it| (it.nth, &it.bytes) == (copy.nth, &copy.bytes))
@@ -92,11 +76,55 @@ impl EventsLayout {
             let unheard = (start.max(oldest_held)..first).rev();
             newest_first.extend(unheard.map(|nth| new[self.slot(nth)].into()));
             count = count.saturating_add(first - start);
+            // Rules that have failed to announce these may have hidden others by a reset.
+            is_unsure |= self.is_hooked && start < first;
         }
         newest_first.truncate(self.slots);
         newest_first.reverse();
         let overwritten = count - newest_first.len() as u64;
         FoundEvents { overwritten, kept: newest_first, is_unsure }
+    }
+
+    /// Whether the call has replaced the field, or `None` if that cannot be told. A respawn that is built
+    /// on a copy may leave the field as it was, and so does one that is built and thrown away.
+    fn was_reset<S: Pod>(
+        self,
+        (before, after): (&S, &S),
+        own: &[&Emit],
+        repeat: impl FnOnce(&mut S) -> bool,
+    ) -> Option<bool> {
+        let (old, new) = (bytes_of(before), bytes_of(after));
+        let (had, has) = (self.count(old), self.count(new));
+        if has < had || had == 0 {
+            return Some(has < had);
+        }
+        let (last, is_last_held) = (self.slot(had - 1), has - had < self.slots as u64);
+        if is_last_held && old[last.clone()] != new[last.clone()] {
+            return Some(true);
+        }
+        if self.is_hooked {
+            // Such rules can read their ring, so they are never shown a state that they did not make.
+            let counts = own.iter().flat_map(|it| [it.nth, it.nth.saturating_add(1)]);
+            let has_fallen = ![had].into_iter().chain(counts).chain([has]).is_sorted();
+            return has_fallen.then_some(true);
+        }
+        // `Events` cannot be read, so to the rules this is the same state. A reset wipes the change.
+        let mut trial = *before;
+        bytes_of_mut(&mut trial)[last.clone()].iter_mut().for_each(|it| *it = !*it);
+        let changed = bytes_of(&trial)[last.clone()].to_vec();
+        let listener = self.listen(&trial).with_rings();
+        let has_returned = repeat(&mut trial);
+        drop(listener);
+        let emits = listener::take().emits;
+        let is_wiped = if is_last_held {
+            bytes_of(&trial)[self.bytes()] == new[self.bytes()]
+        } else {
+            // Later events have overwritten that slot, so look at the ring that the first of them met.
+            let first = emits.iter().filter(|it| it.nth == had).max_by_key(|it| it.is_own)?;
+            let ring = self.slot(0).start;
+            *first.ring.get(last.start - ring..last.end - ring)? != *changed
+        };
+        has_returned.then_some(is_wiped)
     }
 
     /// The highest count, up to `most`, of a copy within the `old` state from which the `new` field may
@@ -107,11 +135,8 @@ impl EventsLayout {
         let places = (0..=old.len() - self.bytes().len()).map(|offset| Self { offset, ..self });
         let copies = places.filter(|place| {
             let count = place.count(old);
-            // Any small number with zeros behind it looks like such a copy.
-            let is_blank = || is_blank(&old[place.bytes()][size_of::<u64>()..]);
             place.offset.abs_diff(self.offset) >= self.bytes().len()
                 && (1..=most).contains(&count)
-                && (has > slots || self.is_announced || !is_blank())
                 && (has.saturating_sub(slots)..count)
                     .all(|it| old[place.slot(it)] == new[self.slot(it)])
         });
@@ -121,7 +146,7 @@ impl EventsLayout {
 
 #[cfg(test)]
 mod tests {
-    use bytemuck::{Zeroable, bytes_of_mut};
+    use bytemuck::Zeroable;
 
     use super::*;
     use crate::Events;
@@ -135,12 +160,12 @@ mod tests {
         let listener = layout.listen(&state);
         step(&mut state);
         drop(listener);
-        let repeat = |it: &mut State, _| {
+        let repeat = |it: &mut State| {
             step(it);
             is_repeated = true;
             true
         };
-        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), repeat);
+        let found = layout.emitted((&before, &state), repeat);
         let FoundEvents { overwritten, kept, is_unsure } = found.unwrap_or_default();
         assert!(!is_unsure);
         (overwritten, kept.concat(), is_repeated)
@@ -193,100 +218,58 @@ mod tests {
         let mut state = [State::zeroed(), spawn()];
         let _listener = layout.listen(&state);
         state[0].emit(7);
-        let found = layout.emitted(&mut ResetWatch::default(), (&before, &state), |_, _| true);
+        let found = layout.emitted((&before, &state), |_| true);
         assert_eq!(found, Some(FoundEvents { kept: vec![vec![7]], ..FoundEvents::default() }));
     }
 
-    /// Rules in C that announce nothing: a count, two slots, and another field.
-    type Plain = [u64; 4];
+    /// What `step` gives in rules in C, for a player who has had the event 7, and whether there is a gap.
+    fn emitted_in_c(step: impl Fn(&mut State)) -> (Vec<u8>, bool) {
+        let layout = EventsLayout { is_hooked: true, ..EventsLayout::of(|it: &State| it) };
+        let (before, mut state) = (spawn(), spawn());
+        let listener = layout.listen(&state);
+        step(&mut state);
+        drop(listener);
+        let repeat = |_: &mut State| panic!("rules in C are shown only their own states");
+        let found = layout.emitted((&before, &state), repeat).unwrap_or_default();
+        (found.kept.concat(), found.is_unsure || found.overwritten > 0)
+    }
 
-    /// What each of some steps in a row gives, and whether it reports a gap.
-    fn inferred(mut state: Plain, steps: &[fn(&mut Plain)]) -> Vec<(Vec<u8>, bool)> {
-        let layout = EventsLayout {
-            offset: 0,
-            slots: 2,
-            event_bytes: 8,
-            is_announced: false,
-            is_opaque: false,
-            to_json: |_| None,
+    #[test]
+    fn rules_in_c_run_once_and_a_respawn_that_cannot_be_told_from_none_is_a_gap() {
+        let in_place = |it: &mut State| {
+            *it = State::zeroed();
+            it.emit(7);
         };
-        let mut watch = ResetWatch::with(Marks::ALL);
-        Vec::from_iter(steps.iter().map(|step| {
-            let before = state;
-            step(&mut state);
-            let repeat = |it: &mut Plain, _| {
-                step(it);
-                true
-            };
-            let found = layout.emitted(&mut watch, (&before, &state), repeat).unwrap_or_default();
-            let has_gap = found.is_unsure || found.overwritten > 0;
-            (found.kept.iter().map(|it| it[0]).collect(), has_gap)
-        }))
-    }
-
-    fn write(state: &mut Plain, event: u64) {
-        state[1 + state[0] as usize % 2] = event;
-        state[0] += 1;
-    }
-
-    fn last(state: &Plain) -> u64 {
-        state[1 + (state[0] as usize + 1) % 2]
-    }
-
-    #[test]
-    fn rules_that_clear_their_ring_and_keep_its_count_have_no_event_invented() {
-        assert_eq!(inferred([3, 9, 5, 0], &[|it| *it = [3, 0, 0, 0]]), [(vec![], false)]);
-        assert_eq!(inferred([3, 9, 5, 0], &[|it| *it = [4, 0, 6, 0]]), [(vec![6], false)]);
-    }
-
-    #[test]
-    fn rules_may_divide_by_their_last_event() {
-        for (count, event) in [1, 3].into_iter().flat_map(|it| [1, 2, 255, 256].map(|e| (it, e))) {
-            let found = inferred([count, event, 5, 0], &[|it| it[3] = 1_000 / it[1]]);
-            assert_eq!(found, [(vec![], false)]);
-        }
-    }
-
-    #[test]
-    fn rules_that_never_reset_are_shown_only_their_true_events() {
-        let rest = |it: &mut Plain| assert_eq!(last(it), it[3]);
-        let act = |it: &mut Plain| {
-            assert_eq!(last(it), it[3]);
-            it[3] += 1;
-            write(it, it[3]);
+        assert_eq!(emitted_in_c(in_place), (vec![7], false));
+        let death = |it: &mut State| {
+            it.emit(1);
+            *it = spawn();
         };
-        let found = inferred([0; 4], &[act, rest, act, rest, act, rest]);
-        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [1, 2, 3]);
+        assert_eq!(emitted_in_c(death), (vec![1, 7], false));
+        assert_eq!(emitted_in_c(|it| *it = with(State::zeroed(), 8)), (vec![8], false));
+        assert_eq!(emitted_in_c(|it| _ = with(*it, 1)), (vec![], false));
+        assert_eq!(emitted_in_c(|it| *it = spawn()), (vec![], true));
+        assert_eq!(emitted_in_c(|_| _ = spawn()), (vec![], true));
     }
 
     #[test]
-    fn rules_that_reset_are_shown_no_value_that_they_have_not_emitted() {
-        let rest = |it: &mut Plain| assert!([10, 20].contains(&last(it)));
-        let respawn = |it: &mut Plain| *it = [1, 10, 0, 0];
-        let hit = |it: &mut Plain| write(it, 20);
-        let found = inferred([0; 4], &[respawn, rest, respawn, rest, hit, rest, respawn, respawn]);
-        assert!(found.iter().all(|it| !it.1));
-        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [10, 10, 20, 10, 10]);
+    fn an_event_that_rules_in_c_forget_to_announce_is_given_with_a_gap() {
+        let unannounced = |it: &mut State| {
+            bytes_of_mut(it)[0] = 2;
+            bytes_of_mut(it)[9] = 5;
+        };
+        assert_eq!(emitted_in_c(unannounced), (vec![5], true));
     }
 
     #[test]
-    fn a_respawn_that_no_trial_can_find_is_a_gap() {
-        let walk = |it: &mut Plain| it[3] += 1;
-        let fills_the_ring: fn(&mut Plain) = |it| *it = [2, 9, 9, 0];
-        let keeps_the_ring: fn(&mut Plain) = |it| (it[0], it[1], it[3]) = (1, 9, 0);
-        for respawn in [fills_the_ring, keeps_the_ring] {
-            let found = inferred([0; 4], &[respawn, walk, respawn, walk]);
-            assert_eq!(found[1..], [(vec![], false), (vec![], true), (vec![], false)]);
-        }
-    }
-
-    #[test]
-    fn a_halt_that_zeroes_most_of_the_state_is_no_gap() {
-        let [walk, halt]: [fn(&mut Plain); 2] = [|it| it[3] += 1, |it| it[3] = 0];
-        let hit = |it: &mut Plain| write(it, 9);
-        let found = inferred([0; 4], &[hit, walk, halt, hit, walk, halt]);
-        assert!(found.iter().all(|it| !it.1));
-        assert_eq!(found.into_iter().flat_map(|it| it.0).collect::<Vec<_>>(), [9, 9]);
+    fn rules_in_c_that_clear_their_ring_and_keep_its_count_have_no_event_invented() {
+        let clear = |it: &mut State| bytes_of_mut(it)[size_of::<u64>()..].fill(0);
+        assert_eq!(emitted_in_c(clear), (vec![], false));
+        let clear_and_emit = |it: &mut State| {
+            clear(it);
+            it.emit(6);
+        };
+        assert_eq!(emitted_in_c(clear_and_emit), (vec![6], false));
     }
 
     #[test]

@@ -2,8 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 
-use super::EventsLayout;
-
 /// More than a state has slots. So many of a call's last emits are kept, of the player's own and of
 /// those on copies, or a step that loops would use up the memory.
 const KEPT_EMITS: usize = 2_048;
@@ -14,7 +12,7 @@ pub(super) struct Emit {
     /// Whether it was on the player's state. A copy may be a move that is only tried.
     pub is_own: bool,
     pub bytes: Vec<u8>,
-    /// The field's ring before it. It is kept only in a trial.
+    /// The field's ring before it. It is empty, unless the listener keeps rings.
     pub ring: Vec<u8>,
 }
 
@@ -31,8 +29,7 @@ thread_local! {
     static FIELD: Cell<usize> = const { Cell::new(0) };
     /// Whether `HEARD` is of the latest call. A call that emits nothing touches only this.
     static HAS_HEARD: Cell<bool> = const { Cell::new(false) };
-    /// The size of the ring during a trial, and otherwise 0.
-    static RING_BYTES: Cell<usize> = const { Cell::new(0) };
+    static KEEPS_RINGS: Cell<bool> = const { Cell::new(false) };
     static HEARD: RefCell<Heard> = RefCell::default();
 }
 
@@ -47,25 +44,25 @@ impl EventListener {
         EventListener(())
     }
 
-    /// For a call that is repeated on `state`, to learn whether it resets the field.
-    pub(super) fn of_trial(layout: EventsLayout, state: &[u8]) -> TrialListener {
-        RING_BYTES.set(layout.slots * layout.event_bytes);
-        TrialListener { _listener: EventListener::new(state.as_ptr().addr() + layout.offset) }
+    /// For a call that is repeated, to learn whether it resets the field.
+    pub(super) fn with_rings(self) -> RingListener {
+        KEEPS_RINGS.set(true);
+        RingListener { _listener: self }
     }
 
-    /// Says that `event` is being emitted, on the field at that address, after `nth` others. `ring` is
-    /// given the size of the player's ring, or 0, and returns at most so much of this field's.
+    /// Says that `event` is being emitted, on the field at that address, after `nth` others. Only
+    /// [`Events`](super::Events) need give its `ring`.
     #[inline]
-    pub fn announce<'a>(
-        field: usize,
-        nth: u64,
-        event: &[u8],
-        ring: impl FnOnce(usize) -> &'a [u8],
-    ) {
+    pub fn announce(field: usize, nth: u64, event: &[u8], ring: &[u8]) {
         if FIELD.get() != 0 {
-            let ring = ring(RING_BYTES.get()).into();
+            let ring = if KEEPS_RINGS.get() { ring.into() } else { Vec::new() };
             note(Emit { nth, is_own: field == FIELD.get(), bytes: event.into(), ring });
         }
+    }
+
+    /// Whether anything has been announced to it, on any state.
+    pub(crate) fn has_heard(&self) -> bool {
+        has_heard()
     }
 
     /// How many events the present call has emitted on the player's own state, if anybody listens.
@@ -81,13 +78,13 @@ impl Drop for EventListener {
     }
 }
 
-pub(super) struct TrialListener {
+pub(super) struct RingListener {
     _listener: EventListener,
 }
 
-impl Drop for TrialListener {
+impl Drop for RingListener {
     fn drop(&mut self) {
-        RING_BYTES.set(0);
+        KEEPS_RINGS.set(false);
     }
 }
 

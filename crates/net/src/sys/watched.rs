@@ -16,7 +16,7 @@ pub(crate) const EXITED: i32 = -1;
 /// It must end, since the thread may have been caught with a lock of the allocator's.
 const PAUSE: Duration = Duration::from_secs(5);
 
-pub(super) const FATAL_SIGNALS: [libc::c_int; 7] = [
+const FATAL_SIGNALS: [libc::c_int; 7] = [
     libc::SIGSEGV,
     libc::SIGBUS,
     libc::SIGILL,

@@ -2,7 +2,7 @@
 //! calls, since the next one may reset the player.
 
 use smallvec::SmallVec;
-use surefoot_game::{FoundEvents, Game, ResetWatch, SessionId};
+use surefoot_game::{FoundEvents, Game, SessionId};
 
 use super::guard::Guard;
 use crate::incident::Call;
@@ -23,14 +23,14 @@ impl Emitted {
     /// again, on a copy.
     pub fn collect<G: Game>(
         &mut self,
-        (game, guard, watch): (&G, &Guard, &mut ResetWatch),
+        (game, guard): (&G, &Guard),
         (session, call): (SessionId, Call),
         (before, after): (&G::State, &G::State),
         callback: impl Fn(&mut G::State),
     ) {
         let Some(layout) = game.events() else { return };
-        let repeat = |state: &mut _, mark| guard.run_trial(session, call, mark, || callback(state));
-        let Some(found) = layout.emitted(watch, (before, after), repeat) else { return };
+        let repeat = |state: &mut _| guard.run_uncharged(session, call, || callback(state)).is_ok();
+        let Some(found) = layout.emitted((before, after), repeat) else { return };
         let FoundEvents { overwritten, kept, is_unsure } = found;
         self.is_unsure |= is_unsure;
         let next = self.events.last().map_or(0, |(index, _)| index + 1);

@@ -15,11 +15,11 @@ mod recent_inputs;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use surefoot_game::{Marks, SessionId, Tick};
+use surefoot_game::{SessionId, Tick};
 
 pub use self::meter::Clocks;
 use self::meter::{Charge, Meter, Start};
@@ -44,7 +44,6 @@ pub struct Guard {
     is_over_budget: AtomicBool,
     state_mask: AtomicU64,
     inputs: RecentInputs,
-    mark: AtomicU8,
     last_report: AtomicU32,
     /// `None` until it is given clocks.
     meter: Mutex<Option<Meter>>,
@@ -64,7 +63,6 @@ impl Guard {
             is_over_budget: false.into(),
             state_mask: u64::MAX.into(),
             inputs: RecentInputs::new(input_bytes),
-            mark: 0.into(),
             last_report: 0.into(),
             meter: Mutex::default(),
         }
@@ -195,25 +193,6 @@ impl Guard {
         code: impl FnOnce() -> T,
     ) -> Result<T, Box<Incident>> {
         self.call(session, call, Charge::Never, code)
-    }
-
-    /// Repeats a call on a state with a `mark`, which the rules did not make. Returns whether it returned.
-    pub(crate) fn run_trial(
-        &self,
-        session: SessionId,
-        call: Call,
-        mark: Marks,
-        code: impl FnOnce(),
-    ) -> bool {
-        self.mark.store(mark.0, Release);
-        let outcome = self.run_uncharged(session, call, code);
-        self.mark.store(0, Release);
-        outcome.is_ok()
-    }
-
-    /// If the present call is such a repeat, its mark. Its failure is then no fault of its player's.
-    pub fn mark_on_trial(&self) -> Option<Marks> {
-        Some(Marks(self.mark.load(Acquire))).filter(|it| it.0 != 0)
     }
 
     /// [`Guard::run`], for the call that is the thread's main work, such as moving a session on by a

@@ -178,7 +178,7 @@ fn validate<G: Game>(session: &Session<G>, cx: &mut Context<G>) -> Result<Poll<(
         return verdict.map(Poll::Ready);
     }
     match cx.command_runs.advance(
-        (game, guard, &mut cx.reset_watch),
+        (game, guard),
         cx.env.now,
         session,
         Call::Filler,

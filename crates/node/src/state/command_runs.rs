@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
-use surefoot_game::{CommandBytes, Game, ResetWatch, SessionId, Time};
+use surefoot_game::{CommandBytes, Game, SessionId, Time};
 
 use crate::game::emitted::Emitted;
 use crate::game::guard::Guard;
@@ -51,7 +51,7 @@ impl<G: Game> CommandRuns<G> {
     #[cold]
     pub fn advance(
         &mut self,
-        (game, guard, watch): (&G, &Guard, &mut ResetWatch),
+        (game, guard): (&G, &Guard),
         now: Time,
         session: &Session<G>,
         call: Call,
@@ -81,7 +81,7 @@ impl<G: Game> CommandRuns<G> {
             guard.run_uncharged(session.id, call, || apply(&mut so_far.state))?;
             drop(listener);
             so_far.emitted.collect(
-                (game, guard, &mut *watch),
+                (game, guard),
                 (session.id, call),
                 (&before, &so_far.state),
                 apply,

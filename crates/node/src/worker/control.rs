@@ -221,9 +221,7 @@ fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
 /// Turns what the last interval measured into a pressure, a capacity and a rate for copying.
 fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let sessions = census.playing;
-    // Each step of a game that does not announce its events may be repeated, to find them.
-    let is_repeated = cx.env.game.events().is_some_and(|it| !it.is_announced);
-    cx.vitals.admission.step_cost = cx.env.guard.step_cost() * (1 + u32::from(is_repeated));
+    cx.vitals.admission.step_cost = cx.env.guard.step_cost();
     let (link_delay, shortage) =
         (cx.io.links.end_interval(), cx.io.links.survey_shortage(cx.env.now));
     let work = (sessions, cx.io.counters.counts[Count::Inputs]);

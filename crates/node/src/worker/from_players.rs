@@ -32,11 +32,6 @@ impl<G: Game> Worker<G> {
         self.cx.env.extrapolation = fingerprint;
     }
 
-    /// Gives it [`Loaded::marks`](surefoot_game::Loaded::marks).
-    pub fn set_marks(&mut self, marks: surefoot_game::Marks) {
-        self.cx.reset_watch = surefoot_game::ResetWatch::with(marks);
-    }
-
     /// Gives it the view servers that are being fed, each by IPv4 and by IPv6. It names them to its
     /// clients for a second.
     pub fn set_view_servers(&mut self, now: Time, endpoints: Vec<[SocketAddr; 2]>) {

@@ -11,7 +11,7 @@ use surefoot_node::events::EventPage;
 use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::{ANNOUNCES, EMITS_BY, IS_IN_C, TOY};
+use crate::cluster::toy::{EMITS_BY, IS_IN_C, TOY};
 use crate::damage::answer;
 
 // An input or a command is any of these together. They are done in this order.
@@ -45,12 +45,7 @@ fn act(state: &mut [u8; 70], action: u8) {
     }
     let greetings = u8::from(action & GREET_ONCE != 0 && state[0] == 0);
     for _ in 0..(action & EMIT) + greetings {
-        if ANNOUNCES.get() {
-            from_bytes_mut::<Events<u8, 2>>(&mut state[..10]).emit(action);
-        } else {
-            state[8 + usize::from(state[0] % 2)] = action;
-            state[0] += 1;
-        }
+        from_bytes_mut::<Events<u8, 2>>(&mut state[..10]).emit(action);
     }
     (state[20], state[30]) = (1, state[0]);
 }
@@ -93,14 +88,11 @@ fn play(actions: &[u8]) -> (Vec<(Tick, u8)>, EventPage) {
 
 #[test]
 fn each_step_that_resets_its_player_gives_just_the_events_that_it_then_emits() {
-    for announces in [true, false] {
-        ANNOUNCES.set(announces);
-        assert_exact(&[
-            &[RESPAWN | 1, 0, RESPAWN | 1],
-            &[2, RESPAWN, 1, RESPAWN | 1, RESPAWN | 2],
-            &[RESPAWN | 1, SAVE, 1, GO_BACK, 0, GO_BACK | 1, GO_BACK | 2],
-        ]);
-    }
+    assert_exact(&[
+        &[RESPAWN | 1, 0, RESPAWN | 1],
+        &[2, RESPAWN, 1, RESPAWN | 1, RESPAWN | 2],
+        &[RESPAWN | 1, SAVE, 1, GO_BACK, 0, GO_BACK | 1, GO_BACK | 2],
+    ]);
 }
 
 #[test]
@@ -125,36 +117,26 @@ fn assert_exact(scripts: &[&[u8]]) {
         }
         let given = Vec::from_iter(page.events.iter().map(|it| (it.tick, it.index, it.bytes[0])));
         assert!(kept.len() >= 6);
-        assert_eq!(
-            (given, page.dropped),
-            (kept, overwritten),
-            "unannounced-events, or worse: {script:x?}"
-        );
+        assert_eq!((given, page.dropped), (kept, overwritten), "{script:x?}");
     }
 }
 
 #[test]
 fn rules_that_go_by_the_count_of_events_have_none_invented() {
-    for announces in [true, false] {
-        ANNOUNCES.set(announces);
-        assert_eq!(play(&[GREET_ONCE; 3]).1.events.len(), 1);
-    }
+    assert_eq!(play(&[GREET_ONCE; 3]).1.events.len(), 1);
 }
 
 #[test]
 fn a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step() {
-    for announces in [true, false] {
-        ANNOUNCES.set(announces);
-        let (mut cluster, actions) = (at_rest(act), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
-        for (key, action) in (1..).zip(actions) {
-            let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
-            cluster.ask(Request::Command { session: SessionId(0), key, bytes });
-        }
-        let page = events_after_a_crash(&mut cluster);
-        let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
-        assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
-        assert_eq!(page.dropped, 1);
+    let (mut cluster, actions) = (at_rest(act), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
+    for (key, action) in (1..).zip(actions) {
+        let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes });
     }
+    let page = events_after_a_crash(&mut cluster);
+    let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
+    assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
+    assert_eq!(page.dropped, 1);
 }
 
 #[test]
@@ -178,11 +160,15 @@ fn rules_in_c_that_announce_their_events_get_the_same() {
 }
 
 #[test]
-fn a_respawn_that_cannot_be_told_from_no_event_is_reported_as_a_gap() {
-    ANNOUNCES.set(false);
-    // The only event fills the ring. In between, the player walks.
+fn a_respawn_in_c_that_cannot_be_told_from_no_event_is_reported_as_a_gap() {
+    IS_IN_C.set(true);
+    // It is built on a copy, and emits what the last one did. In between, the player walks.
     let mut cluster = at_rest(|state, action| match action {
-        0xff => (state[0], state[8], state[9], state[40]) = (2, 9, 9, 0),
+        0xff => {
+            let mut fresh = [0; 70];
+            (0..2).for_each(|_| from_bytes_mut::<Events<u8, 2>>(&mut fresh[..10]).emit(9));
+            *state = fresh;
+        }
         _ => state[40] = 1,
     });
     for key in 1..=3 {
@@ -191,18 +177,4 @@ fn a_respawn_that_cannot_be_told_from_no_event_is_reported_as_a_gap() {
     }
     let page = events_after_a_crash(&mut cluster);
     assert_eq!((page.events.len(), page.dropped), (2, 2));
-}
-
-#[test]
-#[should_panic(expected = "unannounced-events")]
-fn rules_that_announce_nothing_lose_no_event_to_their_own_reset() {
-    ANNOUNCES.set(false);
-    an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap();
-}
-
-#[test]
-#[should_panic(expected = "unannounced-events")]
-fn rules_that_announce_nothing_lose_no_event_to_a_checkpoint() {
-    ANNOUNCES.set(false);
-    rules_that_reset_both_to_zeros_and_to_a_checkpoint_give_just_their_events();
 }

@@ -16,7 +16,6 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use surefoot_game::Marks;
 use surefoot_net::thread::{allowed_cores, pin_to_cores, trap_exits, unpin};
 use surefoot_node::guard::Guard;
 use surefoot_service::signals;
@@ -42,8 +41,6 @@ pub const LAST_WORDS: Duration = Duration::from_millis(10);
 
 /// Tells a server that it was drained before it replaced itself. Only a restart ends a drain.
 const DRAINED_VARIABLE: &str = "SUREFOOT_DRAINED";
-/// Tells a server on which marks the rules have failed in the runs that it replaces.
-const UNMARKED_VARIABLE: &str = "SUREFOOT_UNMARKED";
 /// The environment variables for any program that replaces this process.
 static PASSED_ON: Mutex<BTreeMap<&str, String>> = Mutex::new(BTreeMap::new());
 
@@ -196,16 +193,6 @@ pub fn start_afresh(variables: &[(&str, String)]) {
     start_as(Path::new(RUNNING_PROGRAM), variables);
 }
 
-/// The same, for a run that must not use this mark.
-pub fn start_afresh_without(mark: Marks) {
-    start_afresh(&[(UNMARKED_VARIABLE, (failed_marks().0 | mark.0).to_string())]);
-}
-
-/// Those that this run must not use.
-pub fn failed_marks() -> Marks {
-    Marks(std::env::var(UNMARKED_VARIABLE).ok().and_then(|it| it.parse().ok()).unwrap_or(0))
-}
-
 /// Replaces the process as [`start_afresh`] does, with another `program`.
 pub fn start_as(program: &Path, variables: &[(&str, String)]) {
     std::thread::sleep(LAST_WORDS);
@@ -213,8 +200,6 @@ pub fn start_as(program: &Path, variables: &[(&str, String)]) {
     if program == RUNNING_PROGRAM {
         command.arg0(std::env::args_os().next().unwrap_or_default());
     }
-    // The next run may have other rules.
-    command.env_remove(UNMARKED_VARIABLE);
     command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned());
     command.envs(PASSED_ON.lock().clone());
     // The new run would inherit this thread's cores, which leave out those of the workers.

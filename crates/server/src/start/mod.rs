@@ -15,9 +15,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use surefoot_api::protocol::random;
 use surefoot_coordinator::{Coordinator, Record, Stage};
-use surefoot_game::{Loaded, Marks, Time};
+use surefoot_game::{Loaded, Time};
 use surefoot_http::Listener;
-use surefoot_net::thread::{pin_to_cores, returns_in_a_child};
+use surefoot_net::thread::pin_to_cores;
 use surefoot_node::disk::Recovered;
 use surefoot_node::map::{Incarnation, Member, Peer, WorkerId};
 use surefoot_node::players_port::PlayersPort;
@@ -56,8 +56,6 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     let world = read_world(staging::world_file(config.world.as_deref()).as_deref())?;
     let game = Loaded::<G>::load_under(supervisor.clone(), config.cluster.world_seed, &world)
         .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
-    let marks = marks_for(&game);
-    let game = game.with_marks(marks);
     process::abort_on_panic();
     process::keep_freed_memory();
     let secrets = Secrets::load(config.secrets.as_deref())?;
@@ -86,17 +84,6 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
         }
     }
     outcome
-}
-
-fn marks_for<G: Served>(game: &Loaded<G>) -> Marks {
-    let marks = Marks::borne_by(&**game, returns_in_a_child).without(process::failed_marks());
-    if !marks.has(Marks::IN_SPARE_SLOT) && game.events().is_some_and(|it| !it.is_announced) {
-        tracing::warn!(
-            "the rules neither announce their events nor bear the trial that finds them. If they \
-             ever reset that field, call `surefoot_emitting`: see docs/world.md"
-        );
-    }
-    marks
 }
 
 /// Registers, starts the workers, and serves. The game comes with what a step costs.
@@ -304,7 +291,6 @@ fn spawn_worker<G: Served>(
         let _span = tracing::info_span!("worker", index).entered();
         let mut worker = Worker::new(Time(0), game.shared(), setup, recovered);
         worker.set_extrapolation(game.extrapolation());
-        worker.set_marks(game.marks());
         worker.set_release(release_mark);
         worker.recall_clock_error(clock_error_ms);
         worker.set_epochs_at_move(coordinator.epochs_at_move(id));

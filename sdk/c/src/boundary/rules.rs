@@ -24,6 +24,12 @@ pub const SUREFOOT_ABI_VERSION: u32 = 5;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
+/// No state shows an event that a reset has wiped in the same call, so the rules must tell of each.
+const NO_HOOK: &str = "the rules have events, but do not announce them. Export the variable `void \
+    (*surefoot_emitting)(const uint64_t *count, const void *event, size_t size);`, which must not be \
+    static or hidden. Just before writing each event, call `if (surefoot_emitting) \
+    surefoot_emitting(&state->count, &event, sizeof event);`. See docs/world.md";
+
 pub type BotMemory = [u64; SUREFOOT_BOT_BYTES / 8];
 /// Room for any input, command or fact.
 type Aligned = [u64; MAX_INPUT_BYTES.div_ceil(8)];
@@ -146,7 +152,7 @@ pub struct SurefootRules {
     /// A multiple of 8, up to 64.
     pub fact_bytes: u32,
     /// Where the state has a `uint64_t` count of events, followed directly by a ring of them. To emit
-    /// one, a step tells `surefoot_emitting` (see docs/world.md), and writes `ring[count++ % event_slots]`.
+    /// one, a step must tell `surefoot_emitting` (see docs/world.md), and write `ring[count++ % event_slots]`.
     pub events_offset: u32,
     /// How many the ring holds, and so one step can emit. 0 if there are none.
     pub event_slots: u32,
@@ -224,8 +230,7 @@ impl SurefootRules {
             offset: self.events_offset as usize,
             slots: self.event_slots as usize,
             event_bytes: self.event_bytes as usize,
-            is_announced: false,
-            is_opaque: false,
+            is_hooked: false,
             to_json: |_| None,
         })
     }
@@ -252,7 +257,7 @@ impl SurefootRules {
 pub struct Rules {
     pub name: String,
     table: SurefootRules,
-    announces_events: bool,
+    is_hooked: bool,
 }
 
 /// A world, and the callbacks that take it.
@@ -262,7 +267,7 @@ pub struct World {
     world: *mut c_void,
     /// Whether a callback built it. Otherwise it is the table's context.
     is_built: bool,
-    announces_events: bool,
+    is_hooked: bool,
 }
 
 // SAFETY: the table's terms: its callbacks may run on any threads at once, and change no world.
@@ -322,7 +327,7 @@ impl Rules {
             return Err(format!("`{callback}` is null"));
         }
         let name = name.ok_or("`name` must be some UTF-8")?.into();
-        Ok(Rules { name, table, announces_events: false })
+        Ok(Rules { name, table, is_hooked: false })
     }
 
     /// The rules in a shared library, which is never unloaded.
@@ -340,8 +345,14 @@ impl Rules {
                 return Err("`surefoot_rules` gave null".into());
             }
             let hook = library.get::<*mut Emitting>(b"surefoot_emitting");
-            let announces_events = hook.map(|it| it.write(emitting)).is_ok();
-            Ok(Rules { announces_events, ..Rules::copy(table)? })
+            let rules = Rules {
+                is_hooked: hook.map(|it| it.write(emitting)).is_ok(),
+                ..Rules::copy(table)?
+            };
+            if rules.table.events().is_some() && !rules.is_hooked {
+                return Err(NO_HOOK.into());
+            }
+            Ok(rules)
         }
     }
 
@@ -376,8 +387,8 @@ impl Rules {
     }
 
     fn around(&self, world: *mut c_void, is_built: bool) -> World {
-        let Rules { table, announces_events, .. } = *self;
-        World { table, name: self.name.clone(), world, is_built, announces_events }
+        let Rules { table, is_hooked, .. } = *self;
+        World { table, name: self.name.clone(), world, is_built, is_hooked }
     }
 }
 
@@ -465,7 +476,7 @@ impl World {
 
     #[inline]
     pub fn events(&self) -> Option<EventsLayout> {
-        self.table.events().map(|it| EventsLayout { is_announced: self.announces_events, ..it })
+        self.table.events().map(|it| EventsLayout { is_hooked: self.is_hooked, ..it })
     }
 
     pub fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
@@ -519,7 +530,7 @@ impl Drop for World {
     }
 }
 
-/// The variable `surefoot_emitting`, which a library of rules may export.
+/// The variable `surefoot_emitting`, which a library of rules must export if it has events.
 type Emitting = unsafe extern "C" fn(count: *const u64, event: *const c_void, size: usize);
 
 /// `count` must point to a state's count of events, and `event` to `size` bytes.
@@ -531,9 +542,7 @@ unsafe extern "C" fn emitting(count: *const u64, event: *const c_void, size: usi
             std::slice::from_raw_parts(event.cast(), size.min(MAX_EVENT_BYTES)),
         )
     };
-    // SAFETY: as above. In a state, the ring follows the count.
-    let ring = |size| unsafe { std::slice::from_raw_parts(count.add(1).cast(), size) };
-    EventListener::announce(count.addr(), nth, event, ring);
+    EventListener::announce(count.addr(), nth, event, &[]);
 }
 
 /// `objection` must be null or a constant string.

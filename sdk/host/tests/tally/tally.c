@@ -20,11 +20,14 @@
 #ifndef MIGRATES
 #define MIGRATES 1
 #endif
-#ifndef EVENTS /* Slots. Each command emits an event, and none is announced. */
+#ifndef EVENTS /* Slots. Each command emits an event. */
 #define EVENTS 0
 #endif
+#ifndef ANNOUNCES /* With 0 the hook is never called, and with -1 there is none. */
+#define ANNOUNCES 1
+#endif
 
-enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE, CHECKS_ITS_SLOTS, LOOPS_ON_ITS_SLOTS, CHECKS_ITS_COUNT };
+enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE, CHECKS_ITS_SLOTS, LOOPS_ON_ITS_SLOTS, RESPAWNS, DIES };
 typedef struct {
     int32_t x, fault, steps, padding;
     SurefootClock clock;
@@ -43,6 +46,19 @@ static void *load_world(void *context, uint64_t seed, const uint8_t *file, size_
 static void spawn(const void *world, uint64_t session, void *state) {}
 static void *job(void *state) { abort(); }
 
+#if EVENTS
+#if ANNOUNCES >= 0
+void (*surefoot_emitting)(const uint64_t *count, const void *event, size_t size);
+#endif
+
+static void emit(State *it, uint64_t event) {
+#if ANNOUNCES > 0
+    if (surefoot_emitting) surefoot_emitting(&it->event_count, &event, sizeof event);
+#endif
+    it->events[it->event_count++ % EVENTS] = event;
+}
+#endif
+
 static void step(const void *world, void *state, const void *input) {
     State *it = state;
     pthread_t thread;
@@ -52,9 +68,10 @@ static void step(const void *world, void *state, const void *input) {
 #if EVENTS
     for (int i = 0; i < 9; i++) it->speeds[i] = it->steps % 2;
     for (volatile bool loops = it->fault == LOOPS_ON_ITS_SLOTS && it->events[EVENTS - 1]; loops;) {}
-    if (it->fault == CHECKS_ITS_COUNT) { /* It also respawns, which leaves the field as it was. */
-        assert(it->event_count == 1);
-        if (it->steps % 10 == 1) memset(it->events, 0, sizeof it->events), it->events[0] = 1;
+    if (it->fault == RESPAWNS || it->fault == DIES) assert(it->event_count == 1);
+    if ((it->fault == RESPAWNS || it->fault == DIES) && it->steps % 10 == 1) { /* This leaves the field as it was. */
+        if (it->fault == DIES) emit(it, 2);
+        it->event_count = 0, memset(it->events, 0, sizeof it->events), emit(it, 1);
     }
 #ifndef ALWAYS_CHECKS
     if (it->fault == CHECKS_ITS_SLOTS)
@@ -67,7 +84,7 @@ static void command(const void *world, void *state, const void *bytes) {
     ((State *)state)->x += ((const Command *)bytes)->dx;
     ((State *)state)->fault = ((const Command *)bytes)->fault;
 #if EVENTS
-    ((State *)state)->events[((State *)state)->event_count++ % EVENTS] = 1;
+    emit(state, 1);
 #endif
 }
 

@@ -23,7 +23,8 @@ pub enum Fault {
     LoopsInARescue,
     ChecksItsSlots,
     LoopsOnItsSlots,
-    ChecksItsCount,
+    Respawns,
+    Dies,
 }
 
 pub struct World {

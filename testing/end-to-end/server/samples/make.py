@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
 """Has a build of Surefoot write the stored data that `stored_data.rs` opens.
 
-Usage, as root: make.py FOLDER_WITH_THE_PROGRAMS NAME
+Usage, as root: make.py FOLDER_WITH_THE_PROGRAMS NAME [tally]
 It writes NAME-embedded.tar.gz and NAME-etcd-postgres.tar.gz beside itself. Skyreach has no facts
 or events, so Puck writes a second pair, NAME-puck-*.tar.gz, for its own `stored_data.rs`.
+With `tally`, it writes only NAME-tally-embedded.tar.gz, of rules in C that announce no events.
+No build after 5205a21d loads those.
 """
 
 import base64
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -171,11 +174,50 @@ class LivingWorld(World):
             shutil.rmtree(self.folder / f"data-{server}/releases")
 
 
-def embedded(world: World) -> list[str]:
-    """The store is killed during the last visits, so those are only on the sealed disks."""
+class SilentWorld(World):
+    """Tally, whose one player has two unread events and a pending command."""
+
+    program = "surefoot-host"
+
+    def __init__(self, programs: Path, folder: Path, cleanup: ExitStack) -> None:
+        sdk = Path(__file__).resolve().parents[4] / "sdk"
+        cc = ["cc", "-O2", "-DEVENTS=4", "-DANNOUNCES=-1", f"-I{sdk}/c/include", f"{sdk}/host/tests/tally/tally.c"]
+        subprocess.check_call([*cc, "-shared", "-fPIC", "-o", "tally.so"], cwd=folder)
+        client = [f"{sdk}/examples/play.c", f"{programs}/libsurefoot_c.so"]
+        subprocess.check_call([*cc, *client, "-o", "play"], cwd=folder)
+        os.environ["SUREFOOT_GAME"] = str(folder / "tally.so")
+        super().__init__(programs, folder, cleanup)
+
+    def live(self) -> dict[str, Any]:
+        def send(key: str) -> None:
+            self.call("POST", "players/1/commands", {"key": key, "hex": "0100000000000000"})
+
+        send("first")
+        send("second")
+        token = self.call("POST", "tokens", {"session": 1})["token"]
+        self.run("env", f"SUREFOOT_TOKEN={token}", "./play", "2")
+        time.sleep(3)
+        send("pending")
+        self.expected["events"] = self.call("POST", "events", {})["events"]
+        return self.read([1])
+
+
+def at_rest(world: World) -> list[str]:
+    start_embedded(world)
+    world.stop(world.live())
+    return ["coordinator", "store"]
+
+
+def start_embedded(world: World) -> subprocess.Popen[bytes]:
     flags = [f"--bind={HOST}:27800", "--data=store", "--secrets=secrets.toml"]
     store = world.start(world.surefoot, "store", *flags)
     world.serve("coordinator.dir=coordinator", f"store.url=surefoot://{HOST}:27800", "node.saved=disk")
+    return store
+
+
+def embedded(world: World) -> list[str]:
+    """The store is killed during the last visits, so those are only on the sealed disks."""
+    store = start_embedded(world)
     players = world.live()
     world.run(world.surefoot, "backup", "backup.jsonl", *world.access)
     lab = world.visit(LATE)
@@ -212,7 +254,10 @@ def etcd_postgres(world: World) -> list[str]:
 def main() -> None:
     programs, build = Path(sys.argv[1]).resolve(), sys.argv[2]
     kinds = [("embedded", embedded), ("etcd-postgres", etcd_postgres)]
-    for (name, world), (kind, make) in product([(build, World), (f"{build}-puck", LivingWorld)], kinds):
+    worlds = [(build, World), (f"{build}-puck", LivingWorld)]
+    if sys.argv[3:] == ["tally"]:
+        worlds, kinds = [(f"{build}-tally", SilentWorld)], [("embedded", at_rest)]
+    for (name, world), (kind, make) in product(worlds, kinds):
         with tempfile.TemporaryDirectory() as folder, ExitStack() as cleanup:
             parts = make(world(programs, Path(folder), cleanup))
             with tarfile.open(Path(__file__).with_name(f"{name}-{kind}.tar.gz"), "w:gz") as sample:
