@@ -40,7 +40,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [One agreed date](decisions/agreed-date.md) | Why the date may be unknown, and why a kick's bar is judged by no clock | Current |
 | [One way through a shard](decisions/one-way-through-a-shard.md) | Every condition is checked at the act, and no answer skips the commit | Current |
 | [Damaged rows](decisions/damaged-rows.md) | How one costs one player, and who may replace it | Current |
-| [Finding a step's events](decisions/finding-events.md) | Why a step is repeated on a copy, to notice a reset | Current |
+| [Finding a step's events](decisions/finding-events.md) | Why rules must announce each, after five ways of guessing | Current |
+| [Carrying events over](decisions/carrying-events.md) | How unread events outlast their cluster, in a backup or through the store | Current |
 | [Servers in service](decisions/servers-in-service.md) | Why a server and its replacement count as one in the quorum that plays on without etcd | Current |
 | [Long links](decisions/long-links.md) | Why a player 400 ms away lost its first inputs | Current |
 | [The coordinator](decisions/coordinator.md) | etcd, and a file that needs no lock | Partly superseded by [vouching](decisions/vouching.md) |

@@ -11,7 +11,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | A late copy of a forwarded request acts again | [`late-copies`](bugs/late-copies.md). A backend's own kick [needs a key](bugs/kick-held-in-transit.md) |
 | A change of facts lands after its refusal | [`refused-change-made-by-repeat`](bugs/refused-change-made-by-repeat.md). One that got 503 on its way to the writer is [`late-put`](bugs/late-put.md). One that its backend gave up may still land, unless it has `if_revision` |
 | A later copy of the store brings part of an unconfirmed change | [`later-copy-makes-half-a-change`](bugs/later-copy-makes-half-a-change.md) |
-| A stop, a backup or an adoption gives up unread events in silence | [`events-left-in-silence`](bugs/events-left-in-silence.md). They are now reported, and still not carried over |
+| A stop, a backup or an adoption gives up unread events in silence | [`events-left-in-silence`](bugs/events-left-in-silence.md). They are now [carried over](decisions/carrying-events.md) |
 | A late copy of a command that got 410 is applied | [`refused-command-lands-late`](bugs/refused-command-lands-late.md) |
 | The dry run leaves out the pending commands of online and deleted players | [`closed-patch-skips-online`](bugs/closed-patch-skips-online.md) |
 | One player or shard fails a whole list | [`one-fails-the-list`](bugs/one-fails-the-list.md) |

@@ -6,6 +6,6 @@ A reader, a model, pointed it out. The guide gave exit code 0 as the test for di
 
 A stopping server now warns of the events that it holds, `backup` and `save-disks` count them, and `adopt-store` says before `--yes` that they will be lost. The runbook no longer advises deleting a copy that was set aside.
 
-Another exit code was rejected: a game whose backend reads no events would never stop with 0. The events are still not carried over.
+Another exit code was rejected: a game whose backend reads no events would never stop with 0. A backup and `save-disks` have since learnt to [carry the events over](../decisions/carrying-events.md).
 
-The test is `a_backup_a_stop_and_an_adoption_each_tell_of_unread_events`, in Puck's `world` tests.
+The test is `a_stop_tells_of_unread_events_and_an_adoption_carries_them_over_once`, in Puck's `world` tests.

@@ -41,8 +41,8 @@ pub use self::status::{
 };
 pub use self::store::{StoreLoss, StoreStatus};
 pub use self::world::{
-    BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Event, Events, EventsRequest, Fact,
-    FactChanges, FactCondition, FactRequest, FactsAfter, Gap, Now,
+    BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Event, Events, EventsImport, EventsRequest,
+    Fact, FactChanges, FactCondition, FactRequest, FactsAfter, Gap, Now, UnreadEvents,
 };
 
 /// The most sessions or players that one request may name.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use surefoot_game::{Region, SessionId, Tick, WorldTime};
+use surefoot_game::{Era, Region, SessionId, Tick, WorldTime};
+use surefoot_types::events;
 use surefoot_wire::ShardId;
 use utoipa::{IntoParams, ToSchema};
 
@@ -171,6 +172,42 @@ pub struct Event {
     /// The version of the game that emitted it.
     #[schema(format = Int64)]
     pub game_version: u32,
+}
+
+impl Event {
+    /// As a shard keeps it, together with the game's JSON form.
+    pub fn new(kept: events::Event, event: Option<Value>) -> Event {
+        let events::Event { session, tick, index, world_time, game_version, bytes } = kept;
+        Event { session, tick, index, world_time, event, hex: bytes.to_vec(), game_version }
+    }
+}
+
+impl From<Event> for events::Event {
+    fn from(Event { session, tick, index, world_time, hex, game_version, .. }: Event) -> Self {
+        events::Event { session, tick, index, world_time, game_version, bytes: hex.into() }
+    }
+}
+
+/// A shard's events that have not been acknowledged, as a backup holds them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UnreadEvents {
+    /// Each player's are in order. They have no `event`.
+    pub events: Vec<Event>,
+    /// How many others were dropped, of which the backend has yet to be told.
+    pub dropped: u64,
+    /// Says which cluster and shard they were exported from, and when.
+    pub cursor: Option<String>,
+}
+
+/// The query of an import of events.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventsImport {
+    /// The shard's era in the status, once this restore has begun it.
+    #[param(value_type = u32)]
+    pub era: Era,
 }
 
 /// Events of one shard that the backend will never be given.

@@ -10,7 +10,7 @@ use surefoot_game::{Era, MAX_COMMAND_BYTES, Presence, SessionId, Tick, WorldTime
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::commands::{CommandLog, Lineage, MAX_PENDING_COMMANDS, Receipt};
-use crate::events::{EventCursor, EventPage};
+use crate::events::{CarriedEvents, EventCursor, EventPage};
 use crate::incident::Incident;
 use crate::map::Cluster;
 use crate::store::Serial;
@@ -126,6 +126,9 @@ pub enum Request {
     ReadIfSmall { session: SessionId },
     /// The same for [`Request::Commands`].
     CommandsIfSmall { session: SessionId },
+    /// Puts events from before `era` in front of the shard's own, unless it has taken some for that era
+    /// or a later one. Gives [`Response::Done`] either way.
+    CarryEvents { shard: ShardId, era: Era, carried: Box<CarriedEvents> },
 }
 
 /// What would do harm if a late copy of its request did it again.
@@ -320,6 +323,7 @@ impl Request {
             | Request::LogPosition { shard }
             | Request::Standing { shard }
             | Request::Events { shard, .. }
+            | Request::CarryEvents { shard, .. }
             | Request::Residents { shard, .. }
             | Request::Export { shard, .. } => *shard,
         }

@@ -1,5 +1,7 @@
 //! The events that players' steps have emitted, as a leader gives them to the backend.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use surefoot_game::{Era, SessionId, Tick, WorldTime};
@@ -8,7 +10,7 @@ use surefoot_game::{Era, SessionId, Tick, WorldTime};
 pub const MAX_UNACKNOWLEDGED_EVENTS: usize = 4_096;
 
 /// One event. No other has the same session, tick and index.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Event {
     /// Whose step emitted it.
     pub session: SessionId,
@@ -28,6 +30,12 @@ impl Event {
     /// The index of a stand-in for events that its step may have hidden. It comes after the step's
     /// others, and a backend is told of it as one that was dropped.
     pub const GAP_INDEX: u32 = u32::MAX;
+
+    /// One that says nothing.
+    pub fn blank(session: SessionId, tick: Tick, index: u32) -> Event {
+        let (world_time, bytes) = Default::default();
+        Event { session, tick, index, world_time, game_version: 0, bytes }
+    }
 }
 
 /// A place in one shard's events. The default is before them all.
@@ -37,6 +45,46 @@ pub struct EventCursor {
     pub era: Era,
     /// How many events the shard had had.
     pub count: u64,
+}
+
+impl EventCursor {
+    /// Where a shard's count goes on from, once it has taken the [`CarriedEvents`] of `era`. The count
+    /// so remembers that, and no cursor from before can acknowledge them unseen.
+    pub fn count_after_carrying(era: Era) -> u64 {
+        u64::from(era.0) << 32
+    }
+
+    /// Whether the shard has taken those of `era`, or of a later one.
+    pub fn has_carried(self, era: Era) -> bool {
+        self.count >= Self::count_after_carrying(era)
+    }
+}
+
+/// One shard's unread events, from a backup or from an earlier cluster's disks. The store keeps them as JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarriedEvents {
+    /// Each player's are in order.
+    pub events: Vec<Event>,
+    /// How many others were dropped, of which the backend has yet to be told.
+    pub dropped: u64,
+}
+
+impl CarriedEvents {
+    /// Adds `later` ones, and keeps as many of the newest as a shard does. It keeps none twice.
+    pub fn extend(&mut self, later: CarriedEvents) {
+        let key = |it: &Event| (it.session, it.tick, it.index);
+        let known = BTreeSet::from_iter(self.events.iter().map(key));
+        self.events.extend(later.events.into_iter().filter(|it| !known.contains(&key(it))));
+        // The two may overlap in any way. Each player keeps its places, and fills them in order.
+        let mut places = Vec::from_iter(0..self.events.len());
+        places.sort_by_key(|at| self.events[*at].session);
+        let mut sorted = self.events.clone();
+        sorted.sort_by_key(key);
+        places.into_iter().zip(sorted).for_each(|(at, event)| self.events[at] = event);
+        let excess = self.events.len().saturating_sub(MAX_UNACKNOWLEDGED_EVENTS);
+        self.events.drain(..excess);
+        self.dropped = self.dropped.saturating_add(later.dropped).saturating_add(excess as u64);
+    }
 }
 
 /// The oldest of a shard's events that have not been acknowledged.

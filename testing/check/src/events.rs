@@ -66,6 +66,16 @@ impl EventLedger {
         }
     }
 
+    /// Judges an event that a shard has confirmed taking from a backup. The backend must since have read all.
+    pub fn check_given(&self, event: &Event) -> Result<(), Violation> {
+        match self.given_up_to(event.session, event.tick).contains(event) {
+            true => Ok(()),
+            false => {
+                Err(violation(event.session, event.tick, "a restored event was never given".into()))
+            }
+        }
+    }
+
     fn given_up_to(&self, session: SessionId, tick: Tick) -> &[Event] {
         let all = self.0.get(&session).map_or(&[][..], Vec::as_slice);
         &all[..all.partition_point(|it| it.tick <= tick)]

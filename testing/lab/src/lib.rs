@@ -92,9 +92,7 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
             let hash = std::panic::catch_unwind(surefoot_game::assert_deterministic::<G>);
             Ok(hash.inspect(|hash| println!("every replay matched; hash {hash:016x}")).is_ok())
         }
-        Command::Sim(sim) => {
-            Ok(surefoot_sim::run::<G>(&sim))
-        }
+        Command::Sim(sim) => Ok(surefoot_sim::run::<G>(&sim)),
     }
 }
 

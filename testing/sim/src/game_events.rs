@@ -6,9 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use surefoot_check::{EventLedger, Violation};
-use surefoot_game::{Playtest, Time};
+use surefoot_game::{Era, Playtest, SessionId, Tick, Time};
 use surefoot_node::admin::Request;
-use surefoot_node::events::{EventCursor, EventPage};
+use surefoot_node::events::{CarriedEvents, Event, EventCursor, EventPage};
 use surefoot_wire::ShardId;
 
 use crate::world::World;
@@ -22,11 +22,32 @@ pub(crate) struct GameEvents {
     ledger: EventLedger,
     cursors: BTreeMap<ShardId, EventCursor>,
     told_of_gaps: BTreeSet<ShardId>,
+    /// When each shard first confirmed that it has the backup's events, in the era of a restore.
+    carried: BTreeMap<(ShardId, Era), Time>,
     /// Whether the rules have reset a state's events. A state then no longer says how many led to it.
     pub are_reset: Arc<AtomicBool>,
 }
 
+/// What a backup holds for a shard: more than a page, of a player who is no other shard's or restore's.
+fn events_in_backup(shard: ShardId, era: Era) -> Vec<Event> {
+    let session = SessionId(!(u64::from(era.0) << 16 | u64::from(shard.0)));
+    let event = |tick| Event::blank(session, Tick(tick), 0);
+    (0..=PAGE_EVENTS as u64).map(event).collect()
+}
+
 impl<G: Playtest> World<G> {
+    /// A restore is about to begin `era` in this shard.
+    pub fn restore_game_events(&mut self, shard: ShardId, era: Era) {
+        if self.game.events().is_some() {
+            let carried = CarriedEvents { events: events_in_backup(shard, era), dropped: 0 }.into();
+            self.ask(shard, Request::CarryEvents { shard, era, carried }, None);
+        }
+    }
+
+    pub fn note_game_events_carried(&mut self, shard: ShardId, era: Era) {
+        self.game_events.carried.entry((shard, era)).or_insert(self.now);
+    }
+
     /// Called at each inspection.
     pub fn poll_game_events(&mut self) {
         for shard in (0..self.game.events().map_or(0, |_| self.plan.shards)).map(ShardId) {
@@ -40,7 +61,8 @@ impl<G: Playtest> World<G> {
         (shard, asked_at): (ShardId, Time),
         page: &EventPage,
     ) -> Result<(), Violation> {
-        let GameEvents { ledger, cursors, told_of_gaps, are_reset } = &mut self.game_events;
+        let GameEvents { ledger, cursors, told_of_gaps, carried, are_reset } =
+            &mut self.game_events;
         if page.dropped > 0 || page.follows_loss {
             told_of_gaps.insert(shard);
         }
@@ -52,6 +74,11 @@ impl<G: Playtest> World<G> {
         }
         // A page with no event may be a deposed leader's.
         let has_read_all = (1..PAGE_EVENTS).contains(&page.events.len());
+        if has_read_all && carried.get(&(shard, page.next.era)).is_some_and(|at| *at < asked_at) {
+            events_in_backup(shard, page.next.era)
+                .iter()
+                .try_for_each(|it| ledger.check_given(it))?;
+        }
         let layout = self.game.events().filter(|_| has_read_all && !told_of_gaps.contains(&shard));
         let Some(layout) = layout else { return Ok(()) };
         let read_before = self

@@ -55,7 +55,12 @@ impl Losses {
         use Request::*;
         if matches!(
             request,
-            Read { .. } | Export { .. } | Command { .. } | Import { .. } | Delete { .. }
+            Read { .. }
+                | Export { .. }
+                | Command { .. }
+                | Import { .. }
+                | Delete { .. }
+                | CarryEvents { .. }
         ) {
             self.asked.insert(id, (now, request.clone()));
         }
@@ -135,6 +140,10 @@ impl<G: Playtest> World<G> {
                 .in_era(placement.era.next(world.unix_ms() / 1_000).expect("the calendar has room"))
         });
         self.losses.restored = true;
+        for (&shard, era) in &eras {
+            let next = era.next(self.unix_ms() / 1_000).expect("the calendar has room");
+            self.restore_game_events(shard, next);
+        }
         for Player { session, tick, state, commands, .. } in
             self.losses.backup.clone().into_values()
         {
@@ -274,10 +283,13 @@ impl<G: Playtest> World<G> {
                 self.losses.offline.entry(session).or_insert(self.now);
             }
             (
-                request @ Request::Import { .. },
+                request @ (Request::Import { .. } | Request::CarryEvents { .. }),
                 Response::Failed(Failure::Busy | Failure::NotLeader),
             ) if self.now < self.nemesis.ends_at => {
                 self.ask(request.shard(&self.cluster), request, None);
+            }
+            (Request::CarryEvents { shard, era, .. }, Response::Done) => {
+                self.note_game_events_carried(shard, era)
             }
             (Request::Export { shard, after: None }, Response::Players(players)) => {
                 for player in players {

@@ -4,14 +4,31 @@ use std::collections::BTreeMap;
 
 use reqwest::Method;
 use surefoot_game::Identity;
+use surefoot_wire::ShardId;
 
 use super::{AdminClient, AdminError};
-use crate::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
+use crate::{EventsImport, ExportedFacts, Fact, FactsImport, Player, RestoreStart, UnreadEvents};
 
 impl AdminClient {
     /// Every fact, as they all were at one moment.
     pub fn export_facts(&self) -> Result<ExportedFacts, AdminError> {
         self.get("/v1/export-facts")
+    }
+
+    /// All of a shard's unread events. It acknowledges none.
+    pub fn export_events(&self, shard: ShardId) -> Result<UnreadEvents, AdminError> {
+        self.get(&format!("/v1/shards/{}/events", shard.0))
+    }
+
+    /// Puts exported events in front of a shard's own. It takes one such call in each era.
+    pub fn import_events(
+        &self,
+        shard: ShardId,
+        unread: &UnreadEvents,
+        how: EventsImport,
+    ) -> Result<(), AdminError> {
+        let path = format!("/v1/shards/{}/events", shard.0);
+        self.send(Method::PUT, &path, |it| it.query(&how).json(unread)).map(drop)
     }
 
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.

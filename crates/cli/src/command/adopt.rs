@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_api::protocol::random;
 use surefoot_coordinator::{Coordinator, Map};
+use surefoot_game::Era;
 use surefoot_node::admin::CLOCK_SKEW;
 use surefoot_node::map::Cluster;
 use surefoot_node::store::writes::LastWrites;
@@ -102,7 +103,8 @@ impl Adopt {
             Some(_) => {
                 "The store is another cluster's, which will be shut out of it. Every player goes \
                  on from its last save there, in a new era, and is told so. Any events that your \
-                 backend has not acknowledged are lost, unless you first start that cluster again."
+                 backend has not acknowledged are only on that cluster's disks: give those to \
+                 `save-disks` next, or they are lost."
             }
             None => {
                 "EVERY OFFLINE PLAYER will start anew. Those in memory are logged out, and kept."
@@ -141,6 +143,8 @@ impl Adopt {
         }
         if let Some(found) = &found {
             coordinator.note_adoption(found.cluster.id, era, LastWrites::of(found))?;
+            // The owner may have ended before its shards took those of an earlier adoption.
+            note_kept_events(store, coordinator, found.cluster.id, era)?;
             let history = store.game_history()?;
             let (_, patches) = history.stamp;
             if patches > 0 || !history.former_games.is_empty() || found.cluster.game != to.game {
@@ -155,6 +159,19 @@ impl Adopt {
             "The player store is this cluster's now. If an earlier cluster's disks are left, give them \
              to `surefoot save-disks` first. Then start the servers, if they do not run.",
         )
+    }
+}
+
+/// Has the shards for which the store of `owner` keeps events wait for those, in the adoption of `era`.
+pub(super) fn note_kept_events(
+    store: &surefoot_store::Client,
+    coordinator: &Coordinator,
+    owner: u64,
+    era: Era,
+) -> Result<()> {
+    match &store.shards_with_events(owner)?[..] {
+        [] => Ok(()),
+        shards => coordinator.note_kept_events(era, shards),
     }
 }
 

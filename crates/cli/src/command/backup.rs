@@ -11,19 +11,18 @@ use clap::Args;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use reqwest::StatusCode;
 use surefoot_game::{Era, Identity, SessionId};
 use surefoot_wire::ShardId;
 
-use super::backup_file::{Backup, Reader, World, Writer};
+use super::backup_file::{Backup, Contents, Reader, World, Writer};
 use super::remote::settled_status;
 use super::restore_facts::Plan;
-use super::{restore_players, say, show_progress};
+use super::{backup_events, restore_players, say, show_progress};
+use crate::AdminClient;
 use crate::api::{
-    AcceptLoss, Commands, EventsRequest, Fact, FailedImport, LostCommand, Page, PastCommand,
-    Player, Restore, RestoreStart,
+    AcceptLoss, Commands, Fact, FailedImport, LostCommand, Page, PastCommand, Player, Restore,
+    RestoreStart, UnreadEvents,
 };
-use crate::{AdminClient, AdminError};
 
 /// Enough to hide the store's latency. More would only queue there, in front of logins.
 const REQUESTS_AT_ONCE: usize = 16;
@@ -60,6 +59,7 @@ struct Survey {
     state_sizes: BTreeSet<usize>,
     highest_era: Era,
     facts: BTreeMap<String, Fact>,
+    events: BTreeMap<ShardId, UnreadEvents>,
 }
 
 #[derive(Default)]
@@ -114,24 +114,26 @@ pub fn backup(client: &AdminClient, file: &Path, skip_unreadable: bool) -> Resul
         }
     }
     writer.write_facts(client.facts().context("cannot read the facts")?)?;
+    // They are read last, so that every event of the states above is here, or has been acknowledged.
+    let copy_events = |shard: ShardId| -> Result<usize> {
+        let unread = client_for_this_thread(&clients)
+            .export_events(shard)
+            .with_context(|| format!("cannot read the events of shard {}", shard.0))?;
+        let count = unread.events.len();
+        if count > 0 || unread.dropped > 0 {
+            writer.write_events(shard, unread)?;
+        }
+        Ok(count)
+    };
+    let events: Result<usize> =
+        threads.install(|| status.shards.par_iter().map(|it| copy_events(it.id)).sum());
+    let events = events?;
     writer.finish()?;
     say(&format!("Wrote {} players to {}.", players.into_inner(), file.display()))?;
-    tell_of_unread_events(client)
-}
-
-/// It acknowledges none.
-fn tell_of_unread_events(client: &AdminClient) -> Result<()> {
-    let count = match client.events(&EventsRequest { wait_ms: Some(0), ..Default::default() }) {
-        // The game has no events.
-        Err(AdminError::Refused(StatusCode::BAD_REQUEST, _)) => return Ok(()),
-        Ok(page) if !page.events.is_empty() => format!("at least {}", page.events.len()),
-        Ok(page) if page.missing_shards.is_empty() => return Ok(()),
-        _ => "an unknown number of".into(),
-    };
-    say(&format!(
-        "Your backend has not acknowledged {count} events. No backup holds those: they are only on \
-         the servers' disks."
-    ))
+    match events {
+        0 => Ok(()),
+        _ => say(&format!("It also has {events} events that your backend has not acknowledged.")),
+    }
 }
 
 pub fn restore(client: &AdminClient, file: &Path, choices: Choices) -> Result<()> {
@@ -147,7 +149,7 @@ pub fn restore(client: &AdminClient, file: &Path, choices: Choices) -> Result<()
     let connected = BTreeSet::from_iter(connected.into_iter().filter(|_| while_online));
     refuse_while_online(client, while_online)?;
     let cluster = client.cluster()?;
-    let (world, Survey { players, tombstones, state_sizes, highest_era, facts }) =
+    let (world, Survey { players, tombstones, state_sizes, highest_era, facts, events }) =
         threads.install(|| survey(&opened)).with_context(cannot_restore)?;
     let is_ours = |game: &Identity| Ok(earlier_world || has_had(client, &status.identity, game)?);
     world.check(&state_sizes, &status, is_ours).context("the backup does not match the cluster")?;
@@ -175,13 +177,16 @@ pub fn restore(client: &AdminClient, file: &Path, choices: Choices) -> Result<()
             .context("not every fact was restored, and no player: run this again")?;
         say(&format!("Restored {} facts.", facts.len() - plan.left_out.len()))?;
     }
+    // Like the facts, they go before the players, whose next events must not be read first.
+    backup_events::restore(client, &cluster, after, events)
+        .context("not every event was restored, and no player: run this again")?;
     let clients = client.one_for_each_server();
     let cut_short = || format!("not all of {} was restored: run this again", file.display());
     let (_, chunks) = Reader::open(&opened).with_context(cut_short)?;
     let progress = Mutex::new(RestoreProgress::default());
     threads.install(|| {
         chunks.par_bridge().try_for_each(|chunk| {
-            let (mut chunk, _) = chunk.with_context(cut_short)?.parse()?;
+            let mut chunk = chunk.with_context(cut_short)?.parse()?.players;
             for spared in chunk.extract_if(.., |it| connected.contains(&it.session)) {
                 let progress = &mut *progress.lock();
                 progress.lines += 1;
@@ -237,9 +242,13 @@ fn report_loss(LostCommand { session, command }: &LostCommand) -> Result<()> {
 fn survey(file: &Backup) -> Result<(World, Survey)> {
     let ((world, chunks), survey) = (Reader::open(file)?, Mutex::new(Survey::default()));
     chunks.par_bridge().try_for_each(|chunk| {
-        let (players, facts) = chunk?.parse()?;
+        let Contents { players, facts, events } = chunk?.parse()?;
         let survey = &mut *survey.lock();
         survey.facts.extend(facts.into_iter().map(|it| (it.name.clone(), it)));
+        for event in events.iter().flat_map(|it| &it.1.events) {
+            survey.highest_era = survey.highest_era.max(event.tick.era());
+        }
+        survey.events.extend(events);
         for player in &players {
             survey.highest_era = survey.highest_era.max(player.tick.era());
             survey.state_sizes.extend((!player.deleted).then_some(player.state.len()));

@@ -1,4 +1,4 @@
-//! A backup's file: JSON lines with a header, every fact and player, and a checksum of all before it. The whole
+//! A backup's file: JSON lines with a header, every player, fact and unread event, and a checksum of all before it. The whole
 //! may be compressed with Zstandard.
 
 use std::collections::BTreeSet;
@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Identity;
 use surefoot_server::process::unix_ms;
 use surefoot_service::file::Draft;
+use surefoot_wire::ShardId;
 
 use super::say;
-use crate::api::{ClusterStatus, Fact, Player};
+use crate::api::{ClusterStatus, Fact, Player, UnreadEvents};
 
 /// A chunk ends at the first of these limits.
 const CHUNK_LINES: usize = 1_024;
@@ -26,6 +27,7 @@ enum Line {
     SurefootBackup { world: World, taken_unix_ms: u64 },
     Player(Box<Player>),
     Fact(Fact),
+    Events { shard: ShardId, unread: UnreadEvents },
     End { blake3: String },
 }
 
@@ -121,6 +123,10 @@ impl Writer {
         self.write_lines(facts.into_iter().map(Line::Fact))
     }
 
+    pub fn write_events(&self, shard: ShardId, unread: UnreadEvents) -> Result<()> {
+        self.write_lines([Line::Events { shard, unread }])
+    }
+
     pub fn finish(mut self) -> Result<()> {
         let blake3 = self.output.get_mut().1.finalize().to_string();
         self.write_lines([Line::End { blake3 }])?;
@@ -164,6 +170,14 @@ pub struct Reader<'a> {
 
 /// Lines with their numbers.
 pub struct Chunk(Vec<(usize, String)>);
+
+/// What a chunk holds.
+#[derive(Default)]
+pub struct Contents {
+    pub players: Vec<Player>,
+    pub facts: Vec<Fact>,
+    pub events: Vec<(ShardId, UnreadEvents)>,
+}
 
 impl Backup {
     pub fn open(path: &Path) -> Result<Backup> {
@@ -249,16 +263,17 @@ impl Iterator for Reader<'_> {
 }
 
 impl Chunk {
-    pub fn parse(self) -> Result<(Vec<Player>, Vec<Fact>)> {
-        let (mut players, mut facts) = (Vec::new(), Vec::new());
+    pub fn parse(self) -> Result<Contents> {
+        let mut all = Contents::default();
         for (number, text) in self.0 {
             match parse(number, &text)? {
-                Line::Player(player) => players.push(*player),
-                Line::Fact(fact) => facts.push(fact),
+                Line::Player(player) => all.players.push(*player),
+                Line::Fact(fact) => all.facts.push(fact),
+                Line::Events { shard, unread } => all.events.push((shard, unread)),
                 _ => bail!("line {number} is no player, but more lines follow it"),
             }
         }
-        Ok((players, facts))
+        Ok(all)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod backup;
+mod backup_events;
 mod backup_file;
 mod merge;
 mod patch;

@@ -22,7 +22,7 @@ pub fn try_all(
     let ((world, chunks), mut unfit) = (Reader::open(file)?, BTreeSet::new());
     // One request at a time, so that states which crash the migration do not end all servers at once.
     for chunk in chunks {
-        let (mut players, _) = chunk?.parse()?;
+        let mut players = chunk?.parse()?.players;
         players.retain(|it| {
             let is_of_this_game = world.is_made_by(status)
                 && it.game_version.is_none_or(|version| version == world.version);

@@ -1,4 +1,4 @@
-//! `surefoot save-disks`: writes the players on an old cluster's disks to the player store.
+//! `surefoot save-disks`: writes the players and the unread events on an old cluster's disks to the player store.
 //!
 //! It runs after `adopt-store`, which has shut the old cluster out and begun a new era, and before
 //! the new cluster's first leader. It writes in epoch 0 of that era, so the store itself refuses it
@@ -18,6 +18,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::{Era, Loaded};
+use surefoot_node::events::CarriedEvents;
 use surefoot_node::incident::Cause;
 use surefoot_node::incident::ReportNumber;
 use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, WorkerId};
@@ -109,15 +110,16 @@ impl SaveDisks {
             check_latest(&adopted, &confirmed()?, remedy)?;
         }
         let missing = usize::from(old.shards) - shards.len();
-        if !self.others_are_lost {
-            check_complete(&self.disks, old.id, &given, missing)?;
-        }
+        let is_complete = match check_complete(&self.disks, old.id, &given, missing) {
+            Err(lack) if !self.others_are_lost => return Err(lack),
+            outcome => outcome.is_ok(),
+        };
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
         let listed = coordinator.list_store_run(&runs, found.run)?;
         let with_players = shards.iter().filter(|it| it.rows.len() + it.rewound.len() > 0);
         note_salvage(&coordinator, &found, with_players.map(|it| it.shard).collect())?;
         hand_on_quarantines(&coordinator, &shards)?;
-        tell_of_unread_events(&shards)?;
+        keep_events(&store, &coordinator, &found, &shards, is_complete)?;
         for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
@@ -144,11 +146,31 @@ impl SaveDisks {
     }
 }
 
-fn tell_of_unread_events(shards: &[Rescued]) -> Result<()> {
-    match shards.iter().map(|it| it.unread_events).sum() {
-        0_usize => Ok(()),
-        count => say(&format!(
-            "The disks hold {count} unread events, which the new cluster will not have."
+/// Leaves the unread events in the store, from which each shard takes its own before it shows any.
+fn keep_events(
+    store: &surefoot_store::Client,
+    coordinator: &Coordinator,
+    found: &Description,
+    shards: &[Rescued],
+    has_every_disk: bool,
+) -> Result<()> {
+    let (cluster, era, mut kept, mut all) = (found.cluster.id, found.highest_era(), 0, 0);
+    for Rescued { shard, events, shared_events, .. } in shards {
+        let carried = if has_every_disk { events } else { shared_events };
+        (kept, all) = (kept + carried.events.len(), all + events.events.len());
+        if *carried != CarriedEvents::default() {
+            store.keep_events(cluster, (*shard, era), serde_json::to_string(carried)?)?;
+        }
+    }
+    super::adopt::note_kept_events(store, coordinator, cluster, era)?;
+    if kept > 0 {
+        say(&format!("The new cluster will give your backend {kept} unread events."))?;
+    }
+    match all - kept {
+        0 => Ok(()),
+        left => say(&format!(
+            "{left} unread events are on only one of these disks, and may never have been saved. \
+             The backend is told of them as gaps."
         )),
     }
 }

@@ -10,6 +10,7 @@ use surefoot_wire::codec::Reader;
 use surefoot_wire::{Rejected, ShardId};
 
 use crate::disk::Recovered;
+use crate::events::{CarriedEvents, Event, EventPage};
 use crate::game::guard::Guard;
 use crate::incident::{Call, Cause, Incident};
 use crate::map::Cluster;
@@ -25,7 +26,11 @@ use crate::state::thinning;
 use crate::store::{Row, Serial};
 
 /// The best replica of each shard, among those that it has been given.
-pub struct Rescue<G: Game>(BTreeMap<ShardId, (Position, SessionTable<G>)>);
+pub struct Rescue<G: Game> {
+    best: BTreeMap<ShardId, (Position, SessionTable<G>)>,
+    /// How many replicas hold each unread event.
+    holders: BTreeMap<Event, u32>,
+}
 
 /// The players of one shard.
 pub struct Rescued {
@@ -40,8 +45,11 @@ pub struct Rescued {
     pub incidents: Vec<Incident>,
     /// The last write that any of the disks saw the store confirm.
     pub stored: Serial,
-    /// How many events the backend had not acknowledged. No store takes those.
-    pub unread_events: usize,
+    /// The events that the backend had not acknowledged.
+    pub events: CarriedEvents,
+    /// The same, with a gap for those of players in memory that only one replica holds. Unless every disk
+    /// was given, such a one may be a deposed leader's, and the backend may have had another for its tick.
+    pub shared_events: CarriedEvents,
 }
 
 /// A player whom [`Rescue::finish`] would give to the game's code, and whether that includes `position`.
@@ -68,7 +76,7 @@ impl<G: Game> RescuedPlayer<G> {
 
 impl<G: Game> Default for Rescue<G> {
     fn default() -> Self {
-        Rescue(BTreeMap::new())
+        Rescue { best: BTreeMap::new(), holders: BTreeMap::new() }
     }
 }
 
@@ -86,27 +94,33 @@ impl<G: Game> Rescue<G> {
             }
             sessions.apply(&entry)?;
         }
+        // As at a takeover, this drops any event whose step the log lacks.
+        sessions.apply(&Entry::Epoch(position.epoch))?;
         sessions.catch_up();
+        unread(&sessions)
+            .events
+            .into_iter()
+            .for_each(|it| *self.holders.entry(it).or_default() += 1);
         position.offset = position.offset + restored.len();
-        let known = self.0.get(&held.shard).map(|(_, best)| best.stored);
+        let known = self.best.get(&held.shard).map(|(_, best)| best.stored);
         let stored = sessions.stored.max(known.unwrap_or_default());
-        if self.0.get(&held.shard).is_none_or(|(best, _)| *best < position) {
-            self.0.insert(held.shard, (position, sessions));
+        if self.best.get(&held.shard).is_none_or(|(best, _)| *best < position) {
+            self.best.insert(held.shard, (position, sessions));
         }
-        self.0.entry(held.shard).and_modify(|(_, best)| best.stored = stored);
+        self.best.entry(held.shard).and_modify(|(_, best)| best.stored = stored);
         Ok(())
     }
 
     /// Whether a replica that [`Rescue::add`] could not read is not needed. A patch leaves every member
     /// of a replica set readable, so one that it has missed had been replaced by then.
     pub fn has_successor_of(&self, held: &Recovered, game_version: u32) -> bool {
-        let both = position_before_patch::<G>(held, game_version).zip(self.0.get(&held.shard));
+        let both = position_before_patch::<G>(held, game_version).zip(self.best.get(&held.shard));
         both.is_some_and(|(theirs, (best, _))| theirs < *best)
     }
 
     /// Try these under a watchdog first, since [`Rescue::finish`] survives only panics.
     pub fn players(&self) -> impl Iterator<Item = RescuedPlayer<G>> {
-        self.0.values().flat_map(|(_, sessions)| {
+        self.best.values().flat_map(|(_, sessions)| {
             sessions.iter().filter_map(|(_, it)| {
                 let incident = sessions.quarantine.incidents.get(&it.id);
                 (!would_end_us(incident))
@@ -117,7 +131,7 @@ impl<G: Game> Rescue<G> {
 
     /// Keeps a player from the call that has looped or crashed on it.
     pub fn quarantine(&mut self, cluster: &Cluster, incident: Incident) {
-        if let Some((_, sessions)) = self.0.get_mut(&cluster.shard_of(incident.session)) {
+        if let Some((_, sessions)) = self.best.get_mut(&cluster.shard_of(incident.session)) {
             sessions.quarantine.incidents.insert(incident.session, incident);
         }
     }
@@ -128,13 +142,22 @@ impl<G: Game> Rescue<G> {
         let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
             let incidents = sessions.quarantine.incidents.values();
             let incidents = incidents.filter(|it| it.call != Call::Replay).cloned().collect();
+            let (events, mut shared_events) = (unread(&sessions), unread(&sessions));
+            // A player leaves the table only once the store has its state, which is then saved.
+            let is_resident = |it: &Event| sessions.find(it.session).is_some();
+            let lone = shared_events
+                .events
+                .extract_if(.., |it| self.holders[it] < 2 && is_resident(it))
+                .count();
+            shared_events.dropped += lone as u64;
             let mut rescued = Rescued {
                 shard,
                 rows: Vec::new(),
                 rewound: Vec::new(),
                 incidents,
                 stored: sessions.stored,
-                unread_events: sessions.events.unread(),
+                events,
+                shared_events,
             };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);
@@ -166,7 +189,7 @@ impl<G: Game> Rescue<G> {
             }
             rescued
         };
-        self.0.into_iter().map(rescue).collect()
+        self.best.into_iter().map(rescue).collect()
     }
 }
 
@@ -211,6 +234,11 @@ pub fn lift<G: Game>(
     let mut lifted = session.to_row(cluster, row.term, row.position);
     note_rescued_version(&mut lifted, row.version());
     Ok(Some(lifted))
+}
+
+fn unread<G: Game>(sessions: &SessionTable<G>) -> CarriedEvents {
+    let EventPage { events, dropped, .. } = sessions.events.page(usize::MAX, Era(0), Era(0));
+    CarriedEvents { events, dropped }
 }
 
 fn version_on_disk(row: &Row) -> Result<(Tick, u32), Rejected> {

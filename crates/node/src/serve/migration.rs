@@ -177,12 +177,7 @@ fn validate<G: Game>(session: &Session<G>, cx: &mut Context<G>) -> Result<Poll<(
     if verdict.is_ok() || !session.has_pending_commands() {
         return verdict.map(Poll::Ready);
     }
-    match cx.command_runs.advance(
-        (game, guard),
-        cx.env.now,
-        session,
-        Call::Filler,
-    )? {
+    match cx.command_runs.advance((game, guard), cx.env.now, session, Call::Filler)? {
         Some(commanded) => session.validate(&commanded.state, game, guard).map(Poll::Ready),
         None => Ok(Poll::Pending),
     }

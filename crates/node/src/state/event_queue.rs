@@ -7,9 +7,11 @@ use surefoot_game::{Era, SessionId, Tick, WorldTime};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
-use crate::events::{Event, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS};
+use crate::events::{CarriedEvents, Event, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS};
 
 const EVENT_HEAD_BYTES: usize = 24;
+/// A gap that is carried over is cut to this, so that the count stays short of the next era's.
+const MOST_CARRIED_GAP: u64 = 1 << 31;
 
 #[derive(Default, PartialEq)]
 pub(crate) struct EventQueue {
@@ -30,6 +32,29 @@ impl EventQueue {
             self.events.pop_front();
         }
         self.events.push_back((count, event));
+    }
+
+    /// Whether [`EventQueue::carry`] would still take those of `era`.
+    pub fn awaits(&self, era: Era) -> bool {
+        !EventCursor { count: self.count(), era }.has_carried(era)
+    }
+
+    /// Puts events from before `era` in front of those that it has. It does so once for each era.
+    pub fn carry(&mut self, era: Era, mut all: CarriedEvents) {
+        if !self.awaits(era) {
+            return;
+        }
+        let EventPage { events, dropped, .. } = self.page(usize::MAX, era, era);
+        all.extend(CarriedEvents { events, dropped });
+        self.acknowledged.count = EventCursor::count_after_carrying(era);
+        let gap = all.dropped.min(MOST_CARRIED_GAP);
+        let first = self.acknowledged.count + gap + 1;
+        self.events = (first..).zip(all.events).collect();
+        // Only the count of a later event can show a gap.
+        if self.events.is_empty() && gap > 0 {
+            self.events
+                .push_back((first - 1, Event::blank(SessionId(0), Tick(0), Event::GAP_INDEX)));
+        }
     }
 
     pub fn unread(&self) -> usize {
@@ -122,6 +147,15 @@ pub(super) fn read_event(reader: &mut Reader) -> Result<Event, Rejected> {
     })
 }
 
+pub(super) fn write_carried(out: &mut Vec<u8>, carried: &CarriedEvents) {
+    out.put_varint(carried.dropped);
+    out.put_list(&carried.events, write_event);
+}
+
+pub(super) fn read_carried(reader: &mut Reader) -> Result<CarriedEvents, Rejected> {
+    Ok(CarriedEvents { dropped: reader.varint()?, events: reader.list(read_event)? })
+}
+
 pub(super) fn write_cursor(out: &mut Vec<u8>, cursor: EventCursor) {
     out.put_varint(cursor.era.0);
     out.put_varint(cursor.count);
@@ -158,6 +192,30 @@ mod tests {
         queue.acknowledge(rest.next);
         assert!(queue.page(10, Era(0), Era(0)).is_empty());
         assert!(!queue.is_advanced_by(first.next, Era(0)));
+    }
+
+    #[test]
+    fn carried_events_are_merged_in_order_once_and_no_earlier_cursor_acknowledges_them() {
+        let (mut queue, era) = (EventQueue::default(), Era(4));
+        [1, 3, 9].into_iter().for_each(|tick| queue.push(event(tick, 0)));
+        let early = queue.page(10, era, era).next;
+        let carried = CarriedEvents { events: [2, 3].map(|it| event(it, 0)).into(), dropped: 7 };
+        queue.carry(era, carried.clone());
+        assert!(!queue.is_advanced_by(early, era));
+        let page = queue.page(10, era, era);
+        assert_eq!(page.events, [1, 2, 3, 9].map(|it| event(it, 0)));
+        assert_eq!((page.dropped, page.follows_loss), (7, true));
+        queue.acknowledge(page.next);
+        queue.carry(era, carried);
+        assert!(queue.page(10, era, era).is_empty());
+
+        queue.carry(Era(5), CarriedEvents { events: Vec::new(), dropped: 2 });
+        assert_eq!(queue.page(10, era, era).dropped, 2);
+        queue.push(event(9_999, 0));
+        let events = (0..MAX_UNACKNOWLEDGED_EVENTS as u64).map(|it| event(it, 0)).collect();
+        queue.carry(Era(6), CarriedEvents { events, dropped: 0 });
+        let page = queue.page(usize::MAX, era, era);
+        assert_eq!((page.dropped, &page.events[0]), (3, &event(1, 0)));
     }
 
     #[test]

@@ -1,18 +1,19 @@
 //! The route by which the backend reads the events of players' steps.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use serde::{Deserialize, Serialize};
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::events::{self, EventCursor, EventPage};
+use surefoot_node::events::{self, EventPage};
 use surefoot_node::status::Condition;
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
 use super::caller::Shared;
+use super::carried_events::{Awaited, take_in_the_background};
+use super::event_cursor::Cursor;
 use crate::api::{DEFAULT_WAIT_MS, Event, Events, EventsRequest, Gap};
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
@@ -25,13 +26,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// The shards share this evenly, but none gets less than [`LEAST_PAGE_EVENTS`].
 const ANSWER_EVENTS: usize = 32_768;
 const LEAST_PAGE_EVENTS: usize = 16;
-
-/// How far a backend has read each shard. It travels as hex.
-#[derive(Serialize, Deserialize)]
-struct Cursor {
-    cluster: u64,
-    shards: BTreeMap<ShardId, EventCursor>,
-}
 
 /// Acknowledge the last answer, and wait for the next events.
 ///
@@ -67,12 +61,11 @@ pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Ans
         return Err(Refusal::unavailable("this server is cut off from the others: ask another"));
     }
     let shown = hub.translator.run_each(found, |game, event| {
-        let events::Event { session, tick, index, world_time, game_version, bytes } = event;
-        let event = game.show_event(session, game_version, &bytes);
-        Event { session, tick, index, world_time, event, hex: bytes.to_vec(), game_version }
+        let shown = game.show_event(event.session, event.game_version, &event.bytes);
+        Event::new(event, shown)
     });
     answer.events = shown.await.ok_or_else(Refusal::game_is_stuck)?;
-    answer.cursor = hex::encode(postcard::to_stdvec(&cursor).expect("a cursor is plain data"));
+    answer.cursor = cursor.write();
     Ok(Json(answer))
 }
 
@@ -82,7 +75,11 @@ async fn is_cut_off(hub: &Hub) -> bool {
 }
 
 /// Asks each leader once, so that a shard without one holds up no other. It moves the cursor on.
-async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events::Event>, Events) {
+async fn poll(
+    hub: &Arc<Hub>,
+    shards: &[ShardId],
+    cursor: &mut Cursor,
+) -> (Vec<events::Event>, Events) {
     let limit = LEAST_PAGE_EVENTS.max(ANSWER_EVENTS / shards.len());
     let request = |&shard: &ShardId| Request::Events {
         shard,
@@ -92,8 +89,13 @@ async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events
     let responses =
         hub.ask_each_once(&Vec::from_iter(shards.iter().map(request)), ANSWER_WITHIN).await;
     let (mut found, mut answer) = (Vec::new(), Events::default());
+    let (awaited, mut waiting) = (Awaited::of(hub), Vec::new());
     for (&shard, response) in shards.iter().zip(responses) {
         match response {
+            Ok(Response::Events(page)) if awaited.by(shard, page.next).is_some() => {
+                waiting.extend(awaited.by(shard, page.next).map(|era| (shard, era)));
+                answer.missing_shards.push(shard);
+            }
             Ok(Response::Events(page)) if page.is_empty() => {}
             Ok(Response::Events(EventPage { events, dropped, follows_loss, next })) => {
                 let gap = Gap { shard, dropped, follows_loss };
@@ -104,16 +106,8 @@ async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events
             _ => answer.missing_shards.push(shard),
         }
     }
-    (found, answer)
-}
-
-impl Cursor {
-    /// One of another cluster acknowledges nothing in ours.
-    fn read(text: Option<String>, cluster: u64) -> Answer<Cursor> {
-        let parse = |text| postcard::from_bytes::<Cursor>(&hex::decode(text).ok()?).ok();
-        let refusal = || Refusal::bad_request("`acknowledge` is not the `cursor` of an answer");
-        let given = text.map(|text| parse(text).ok_or_else(refusal)).transpose()?;
-        let start = Cursor { cluster, shards: BTreeMap::new() };
-        Ok(given.filter(|it| it.cluster == cluster).unwrap_or(start))
+    if !waiting.is_empty() {
+        take_in_the_background(hub, waiting);
     }
+    (found, answer)
 }

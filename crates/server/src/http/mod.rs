@@ -4,11 +4,13 @@ mod asking;
 mod backup;
 mod bulk;
 mod caller;
+mod carried_events;
 mod cluster;
 mod commands;
 pub mod dashboard;
 mod declared;
 mod eras;
+mod event_cursor;
 mod events;
 mod facts;
 mod feed;
@@ -130,6 +132,7 @@ fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
     OpenApiRouter::new()
         .routes(routes!(commands::commands))
         .routes(routes!(events::events))
+        .routes(routes!(carried_events::export_events, carried_events::import_events))
         .routes(routes!(backup::export_facts))
         .routes(routes!(backup::try_facts))
         .routes(routes!(backup::try_players))

@@ -27,7 +27,7 @@ const LIBRARY: &str = "game.so";
 /// It has the [`FORMAT`] of the staged program. Earlier releases of Surefoot wrote none.
 const FORMAT_FILE: &str = "format";
 /// Raise this when an earlier release of Surefoot could not read the replicas or the rows any more.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Tells `serve` only to check that it could start, and as which release.
 const REHEARSAL_VARIABLE: &str = "SUREFOOT_REHEARSAL";
 

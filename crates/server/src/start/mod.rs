@@ -153,6 +153,7 @@ fn join<G: Served>(
         quotas: Default::default(),
         draining: false.into(),
         recent_servers: Default::default(),
+        taking_events: Default::default(),
         http,
         for_batches: for_batches.handle().clone(),
     });

@@ -16,6 +16,7 @@ use tokio_rustls::TlsStream;
 use super::tls::{self, Identity};
 use crate::facts::Append;
 use crate::rules::Replacement;
+use crate::unread_events::EventsCall;
 
 const LENGTH_BYTES: usize = 4;
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -37,6 +38,7 @@ pub enum Call<'a> {
     AppendFacts(Cow<'a, Append>),
     GameHistory,
     Date,
+    Events(EventsCall),
     /// An `Assign` of the previous release, which ends before `patches`. Its commands still run
     /// after an upgrade has been taken back.
     #[serde(skip)]

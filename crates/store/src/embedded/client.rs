@@ -11,6 +11,7 @@ use super::channel::{Call, Channel};
 use crate::facts::{Append, Page};
 use crate::record::GameHistory;
 use crate::rules::{Outcome, Replacement};
+use crate::unread_events::{EventsCall, Texts};
 
 pub struct Connection(Channel);
 
@@ -38,6 +39,10 @@ impl Connection {
 
     pub async fn game_history(&mut self) -> Result<GameHistory> {
         self.call(Call::GameHistory).await
+    }
+
+    pub async fn call_on_events(&mut self, call: EventsCall) -> Result<Texts> {
+        self.call(Call::Events(call)).await
     }
 
     pub async fn unix_ms(&mut self) -> Result<u64> {

@@ -15,6 +15,7 @@ use surefoot_types::store::{
 use surefoot_wire::Epoch;
 
 use super::facts::{self, FactTables};
+use super::unread_events::EventTable;
 use crate::facts::{Append, Page};
 use crate::record::{GameHistory, OwnerRecord};
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
@@ -47,6 +48,7 @@ pub struct Changes<'a> {
     marks: Table<'a, u16, u64>,
     players: Table<'a, (u16, u64), &'static [u8]>,
     facts: FactTables<'a>,
+    pub events: EventTable<'a>,
     run: Run,
 }
 
@@ -178,6 +180,7 @@ impl<'a> Changes<'a> {
             marks: transaction.open_table(MARKS)?,
             players: transaction.open_table(PLAYERS)?,
             facts: FactTables::open(transaction)?,
+            events: EventTable::open(transaction)?,
             run,
         })
     }

@@ -8,6 +8,7 @@ mod facts;
 mod file;
 mod server;
 mod tls;
+mod unread_events;
 
 pub(crate) use client::Connection;
 pub use server::Server;

@@ -194,6 +194,9 @@ impl Server {
             Call::AppendFacts(it) => {
                 channel.send(&commit(changes, move |to| to.append_facts(&it)).await?).await
             }
+            Call::Events(it) => {
+                channel.send(&commit(changes, move |to| to.events.call(it)).await?).await
+            }
             Call::GameHistory => {
                 channel.send(&self.read(changes, move |file| file.game_history()).await?).await
             }

@@ -7,6 +7,7 @@ mod session;
 mod statements;
 mod succession;
 mod tls;
+mod unread_events;
 mod url;
 
 pub use primary::Hosts;

@@ -18,6 +18,8 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use database::Database;
+use etcd_cluster::EtcdCluster;
 use puck::{Input, Puck};
 use serde::Deserialize;
 use studio::{Studio, run, token, wait_until};
@@ -95,10 +97,20 @@ fn assert_bars(admin: &AdminClient, barred_token: &str) {
     assert_eq!(last_status(fresh), Status::Playing);
 }
 
+fn wait_for_events(admin: &AdminClient, expected: &[Event]) {
+    let by_player = |mut events: Vec<Event>| {
+        events.sort_by_key(|it| it.session);
+        events
+    };
+    wait_until("every unread event is given", || {
+        admin.events(&EventsRequest::default()).is_ok_and(|page| {
+            page.missing_shards.is_empty() && by_player(page.events) == by_player(expected.into())
+        })
+    });
+}
+
 /// The second start opens what the new build has made of it.
-fn assert_opens_whole(mut studio: Studio, mut expected: Expected) {
-    let in_order = |it: &Event| (it.session, it.tick, it.index);
-    expected.events.sort_by_key(in_order);
+fn assert_opens_whole(mut studio: Studio, expected: Expected) {
     assert!(expected.facts.len() == 5 && expected.events.len() >= 12);
     for _ in 0..2 {
         let admin = studio.start(server, SERVERS);
@@ -107,16 +119,7 @@ fn assert_opens_whole(mut studio: Studio, mut expected: Expected) {
         assert_has_players(&admin, &expected.players);
         wait_until("the facts are read", || admin.facts().is_ok());
         assert_eq!(admin.facts().unwrap(), expected.facts);
-        let whole = || {
-            let page = admin.events(&EventsRequest::default()).ok()?;
-            page.missing_shards.is_empty().then_some(page.events)
-        };
-        wait_until("every unread event is given", || {
-            whole().is_some_and(|mut events| {
-                events.sort_by_key(in_order);
-                events == expected.events
-            })
-        });
+        wait_for_events(&admin, &expected.events);
         assert_bars(&admin, &expected.barred_token);
         studio.stop();
     }
@@ -127,8 +130,7 @@ fn disks_and_embedded_stores_open(build: &str) {
     assert_opens_whole(studio, expected);
 }
 
-fn etcd_and_postgres_open(build: &str) {
-    let (mut studio, expected) = unpacked(&format!("{build}-puck-etcd-postgres"));
+fn on_etcd_and_postgres(studio: &mut Studio) -> (EtcdCluster, Database) {
     let (etcd, database) = samples::load_etcd_and_postgres(&studio.path(""));
     let store = database.config(&[&database]);
     studio.settings.retain(|it| !it.starts_with("coordinator."));
@@ -142,6 +144,12 @@ fn etcd_and_postgres_open(build: &str) {
     let mut secrets = Secrets::load(Some(&file)).unwrap();
     secrets.store_password = Some(database::PASSWORD.into());
     fs::write(file, secrets.reveal()).unwrap();
+    (etcd, database)
+}
+
+fn etcd_and_postgres_open(build: &str) {
+    let (mut studio, expected) = unpacked(&format!("{build}-puck-etcd-postgres"));
+    let _running = on_etcd_and_postgres(&mut studio);
     assert_opens_whole(studio, expected);
 }
 
@@ -195,4 +203,27 @@ fn a_backup_of_9f52cbd2_restores_with_its_facts() {
 #[test]
 fn a_backup_of_5205a21d_restores_with_its_facts() {
     backup_restores_with_its_facts("5205a21d");
+}
+
+#[test]
+fn a_new_cluster_on_the_postgres_of_5205a21d_gets_the_unread_events_of_its_disks() {
+    let (mut studio, expected) = unpacked("5205a21d-puck-etcd-postgres");
+    let (_etcd, database) = on_etcd_and_postgres(&mut studio);
+    studio.settings.push("coordinator.prefix=second/".into());
+    for id in 0..SERVERS {
+        fs::rename(studio.path(&format!("data-{id}")), studio.path(&format!("old-{id}"))).unwrap();
+    }
+    for words in ["adopt-store --yes --absent-are-stopped", "save-disks old-0 old-1 old-2"] {
+        let mut command = server();
+        command.args(words.split(' ')).args(["--set=id=0", "--set=data=unused"]);
+        command.args(studio.settings.iter().map(|it| format!("--set={it}")));
+        assert!(
+            studio.pointed(&mut command).current_dir(studio.path("")).status().unwrap().success()
+        );
+    }
+    let has_table =
+        || database.sql("select to_regclass('surefoot.unread_events')").contains("unread");
+    assert!(has_table());
+    wait_for_events(&studio.serve(server), &expected.events);
+    wait_until("the table is gone, so that any dump restores", || !has_table());
 }

@@ -65,6 +65,7 @@ pub(in crate::serve) fn handle_request<G: Game>(
         &Request::Events { after, limit, .. } => {
             return events::answer(serving, id, (after, limit), respond);
         }
+        Request::CarryEvents { era, carried, .. } => events::carry(serving, *era, carried),
         Request::LogPosition { .. } | Request::Standing { .. } => {
             unreachable!("the shard answers these in any role")
         }

@@ -1,9 +1,9 @@
 //! Giving the backend a shard's events, and taking its word that it has them.
 
-use surefoot_game::Game;
+use surefoot_game::{Era, Game};
 
-use crate::admin::{RequestId, Response};
-use crate::events::EventCursor;
+use crate::admin::{Failure, RequestId, Response};
+use crate::events::{CarriedEvents, EventCursor};
 use crate::serve::serving::Serving;
 use crate::state::entry::Entry;
 
@@ -27,4 +27,19 @@ pub(in crate::serve) fn answer<G: Game>(
     } else {
         respond(serving, id, Response::Events(page));
     }
+}
+
+pub(super) fn carry<G: Game>(
+    serving: &mut Serving<G>,
+    era: Era,
+    carried: &CarriedEvents,
+) -> Response {
+    // Until the shard is in that era, a step could still be made for one of these events' ticks.
+    if serving.replica.sessions.era < era {
+        return Response::Failed(Failure::Busy);
+    }
+    if serving.replica.sessions.events.awaits(era) {
+        serving.replica.record(&Entry::EventsCarried(era, carried.clone().into()));
+    }
+    Response::Done
 }

@@ -1,0 +1,46 @@
+# Carrying unread events over
+
+## The problem
+
+Events wait in their shard's replicas until the backend acknowledges them. A backup and `save-disks` took the players and left the events, [with a warning](../bugs/events-left-in-silence.md). So a site that was lost while its backend was behind lost confirmed events, though its disks or its backup could have held them.
+
+W2 asks for three things: each player's events in order, each at least once, and any gap reported.
+
+## Into the shard
+
+One entry of the log puts a batch in front of the shard's own events, and sorts each player's. A shard takes one batch for each era.
+
+| Option | Why not |
+| --- | --- |
+| Append the events one by one | A player who is back first would have its later events read first |
+| Drop repeats by their keys alone | A late copy of the request would bring back what has been acknowledged, and count a gap twice |
+| A new field in the snapshot, for the era that was taken | Another format to read for ever |
+| **The shard's count of events jumps to the era times 2³²** | The count is in every snapshot already. The jump also voids the cursors that are out, which would otherwise acknowledge events unseen |
+
+## From the old disks to the new shards
+
+`save-disks` runs before the new cluster's first server, so the events must wait somewhere.
+
+| Option | Why not |
+| --- | --- |
+| A file, and a command once the servers run | A step that can be forgotten, and players are back before it |
+| In etcd | Up to 4,096 events for each shard, in a map that every server holds. A backend that reads none fills every shard |
+| In the players' rows | An offline player's row is never read |
+| A new kind of request from leaders to the store | It touches every login's path, in three stores, for something that happens once |
+| **A table in the store, and a note in the coordinator of the shards that have a row there** | A server reads the row when it is first asked for that shard's events, and shows none until then. No other cluster needs the store to give events |
+
+The table is dropped when it is empty, because `pg_restore --clean` fails on a table that its dump lacks.
+
+An event may be shown only once its state is saved. With every disk, the best replica's log is the truth, and its states are written. Without some, it may be a deposed leader's, whose last ticks had other events. So then an event is carried only if two replicas hold it, or its player has since gone to the store. The rest are counted as a gap.
+The first rule had only the two replicas. Its test failed in 3 runs of 5, because replica sets shrink to two while servers stop.
+
+## Into the same cluster
+
+A restore into the cluster that the backup came from would repeat events that were acknowledged long ago, after later ones. A backend that keeps keys for a day would pay twice. So a shard ignores its own export, unless it has accepted a loss since, or its count is lower than it was.
+A new cluster cannot know what was acknowledged after the backup, so it gives them all.
+
+## What it leaves
+
+- A stop still writes no event to the store. `adopt-store` without the old disks loses them, says so, and the backend gets a gap.
+- A restore into fewer shards can exceed 4,096 for one. The excess is a gap.
+- The simulator runs the shard's part, with a made-up backup. Only tests on real servers run the way through the store.
