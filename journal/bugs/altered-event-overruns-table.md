@@ -34,3 +34,5 @@ A `switch` over sparse kinds, and rules that assert their last event but never r
 
 Until a worker has seen its rules reset, it misses a respawn that leaves the field as it was, and either fills the ring or sets only the count. That is a gap if the call zeroes most of the state, and otherwise silent.
 Rules with one kind of event can get a gap for a respawn that emits nothing. In return, the steps of rules that never reset run once again, as soon as the ring is full.
+
+The marks have since [been deleted](../decisions/finding-events.md#no-more-guessing). `sdk/host/tests/tally/events.rs` still runs rules that check their ring.

@@ -30,3 +30,5 @@ A player whose count equals the ring's size is mended with it. Rules that crash 
 ## Cost
 
 Each call that would have made a gap runs once more.
+
+The marks have since [been deleted](../decisions/finding-events.md#no-more-guessing). `sdk/host/tests/tally/events.rs` still runs rules that check their ring.

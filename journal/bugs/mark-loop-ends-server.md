@@ -23,3 +23,5 @@ The watchdog asks whether a call is a trial in the one place where it blames any
 ## Cost
 
 Half a second at the start, for each mark on which the rules loop.
+
+The marks have since [been deleted](../decisions/finding-events.md#no-more-guessing). `sdk/host/tests/tally/events.rs` still runs rules that check their ring.

@@ -23,3 +23,5 @@ The other calls and their replies have only gained variants. With PostgreSQL, ea
 ## Tests
 
 `the_previous_releases_commands_can_still_name_a_game` sends the old bytes. The tester's script, which needs the old programs, is right in both of its forms.
+
+The fix and its test were deleted after `5205a21d`, with all else that only talked to the programs of `9f52cbd2`.

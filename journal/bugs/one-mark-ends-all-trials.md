@@ -27,3 +27,5 @@ Rules that bear the higher count at a common halt, and fail on it at a rare one,
 ## Cost
 
 A halt that the rehearsal does not meet gives a false gap again: see [`unannounced-events`](unannounced-events.md).
+
+The marks have since [been deleted](../decisions/finding-events.md#no-more-guessing). `sdk/host/tests/tally/events.rs` still runs rules that check their ring.

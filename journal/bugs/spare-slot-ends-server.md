@@ -31,3 +31,5 @@ A checksum of the whole state, and an assertion about the last event in rules th
 
 A server of rules in C with events forks four times as it starts, and each child plays for 50 ms at most. Rules that wait for a thread of their own hang in the first child, which costs a second.
 A check that the rehearsal does not reach costs each server one restart in place. Rules that bear no mark have a respawn's events found no better than on the previous release, and the server warns of that.
+
+The marks have since [been deleted](../decisions/finding-events.md#no-more-guessing). `sdk/host/tests/tally/events.rs` still runs rules that check their ring.

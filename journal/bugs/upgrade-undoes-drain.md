@@ -29,3 +29,5 @@ The new `drain` cannot hear an old server say that it is empty, so it fails rath
 ## Cost
 
 Such a server can hold shards for the seconds between the switch and the end of `patch`.
+
+The fix and its test were deleted after `5205a21d`, with all else that only talked to the programs of `9f52cbd2`.

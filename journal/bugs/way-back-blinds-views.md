@@ -30,3 +30,5 @@ An answer that names no origin is never read as a frame. The view server asks th
 ## Test
 
 `a_view_server_ends_once_a_patch_has_brought_the_earlier_release_back`, in `testing/end-to-end/server/earlier_release.rs`. It imitates the answers of `9f52cbd2`, whose programs the tester's script used.
+
+The fix and its test were deleted after `5205a21d`, with all else that only talked to the programs of `9f52cbd2`.
