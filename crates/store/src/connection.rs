@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use surefoot_facts::{Append, Page};
 use surefoot_types::store::{Assignment, Description, Failure, Request, Run};
 use tokio::time::timeout;
 
-use crate::facts::{Append, Page};
 use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::postgres::UnsafeCommits;
 use crate::record::GameHistory;

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use surefoot_facts::{Append, Mirror, Page};
 use surefoot_types::store::Failure;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::connection::{Connection, within};
-use crate::facts::{Append, Mirror, Page};
 use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::{Client, Error};
 

@@ -1,5 +1,6 @@
 //! Running one seed, or many on every core.
 
+use std::any::Any;
 use std::hash::Hasher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -37,15 +38,16 @@ impl<G: Playtest> Simulator<G> {
         if plan.story == Story::Figures {
             return crate::figures::run(rng, outcome);
         }
+        if plan.story == Story::Facts {
+            return crate::keepers::run(outcome);
+        }
         let mut world = World::new(self.game.clone(), plan, rng, outcome);
         let ran = catch_unwind(AssertUnwindSafe(|| {
             world.found();
             world.run();
         }));
         if let Err(panic) = ran {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            world
-                .breach("an assertion", text.or(panic.downcast_ref().copied()).unwrap_or_default());
+            world.breach("an assertion", text_of(&*panic));
         }
         (0..world.servers.len() as u16).for_each(|id| drop(world.end_process(ServerId(id))));
         let (fingerprint, lasted) = (world.fingerprint.finish(), world.now - Time(0));
@@ -54,24 +56,44 @@ impl<G: Playtest> Simulator<G> {
 
     /// Runs seeds in order on every core, and begins no more once `most_failures` have failed.
     pub fn sweep(&self, seeds: Range<u64>, most_failures: usize) -> Summary {
-        let shared = Mutex::new((seeds, Summary::default()));
-        let trade = |finished: Option<Outcome>| {
-            let (seeds, summary) = &mut *shared.lock().expect("a run's panic is caught");
-            finished.into_iter().for_each(|outcome| summary.add(outcome));
-            seeds.next().filter(|_| summary.failures.len() < most_failures)
-        };
-        std::thread::scope(|scope| {
-            for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-                scope.spawn(|| {
-                    let mut finished = None;
-                    while let Some(seed) = trade(finished) {
-                        finished = Some(self.run(seed));
-                    }
-                });
-            }
-        });
-        shared.into_inner().expect("a run's panic is caught").1
+        sweep(seeds, most_failures, |seed| self.run(seed))
     }
+}
+
+/// Runs one seed of the story `facts`, which is the same for every game.
+pub fn run_facts(seed: u64) -> Outcome {
+    let fixed = Fixed { story: Some(Story::Facts), ..Fixed::default() };
+    crate::keepers::run(Outcome::new(seed, &Plan::draw(&fixed, &mut Rng::new(seed))))
+}
+
+/// [`Simulator::sweep`], for any way to `run` a seed.
+pub fn sweep(
+    seeds: Range<u64>,
+    most_failures: usize,
+    run: impl Fn(u64) -> Outcome + Sync,
+) -> Summary {
+    let shared = Mutex::new((seeds, Summary::default()));
+    let trade = |finished: Option<Outcome>| {
+        let (seeds, summary) = &mut *shared.lock().expect("a run's panic is caught");
+        finished.into_iter().for_each(|outcome| summary.add(outcome));
+        seeds.next().filter(|_| summary.failures.len() < most_failures)
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                let mut finished = None;
+                while let Some(seed) = trade(finished) {
+                    finished = Some(run(seed));
+                }
+            });
+        }
+    });
+    shared.into_inner().expect("a run's panic is caught").1
+}
+
+pub(crate) fn text_of(panic: &(dyn Any + Send)) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref().copied()).unwrap_or_default()
 }
 
 /// A sweep sets off thousands, and their reports would bury those of real panics.

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
+use surefoot_facts::Mirror;
 use surefoot_node::store::{Description, Failure};
 use surefoot_server::founding::forgotten_epoch;
-use surefoot_store::facts::Mirror;
 use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
 
 use self::history::{given_up_by_adoption, has_later_era, take_later_game};

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use surefoot_facts::Sketch;
 use surefoot_game::Region;
-use surefoot_server::facts::Sketch;
 
 use crate::AdminClient;
 use crate::api::{ExportedFacts, Fact, FactsImport, MAX_BULK};

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use surefoot_coordinator::Stage;
+use surefoot_facts::Fence;
 use surefoot_node::map::WorkerId;
-use surefoot_store::facts::Fence;
-use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::hub::Hub;
@@ -24,7 +23,7 @@ pub struct Gate {
 
 impl Gate {
     /// Fails unless the world is open for this server's build. `fence` is the last in the log.
-    pub fn check(&mut self, hub: &Arc<Hub>, runtime: &Handle, fence: Option<Fence>) -> Result<()> {
+    pub fn check(&mut self, hub: &Arc<Hub>, fence: Option<Fence>) -> Result<()> {
         if let Some(done) = self.catching_up.take_if(|it| it.is_finished()) {
             self.passed = done.now_or_never().and_then(Result::ok).flatten();
         }
@@ -36,7 +35,7 @@ impl Gate {
         if is_behind && self.catching_up.is_none() {
             let (hub, caller) = (hub.clone(), WorkerId { server: hub.me.id, index: 0 });
             let catch_up = move || hub.coordinator.catch_up(caller).ok().and(fence);
-            self.catching_up = Some(runtime.spawn_blocking(catch_up));
+            self.catching_up = Some(tokio::task::spawn_blocking(catch_up));
         }
         ensure!(
             !is_behind,

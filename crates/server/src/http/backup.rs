@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use surefoot_facts::{Edit, Mirror, Value};
 use surefoot_game::{Identity, Region, SessionId};
 use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::CommandLog;
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{Mirror, Value};
 use surefoot_wire::ShardId;
 
 use super::asking::{ask, check_bulk};
@@ -17,7 +17,7 @@ use super::caller::Shared;
 use super::facts::{Key, edits, receipt};
 use super::store_loss::with_store;
 use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
-use crate::facts::{self, Edit, shown, witnesses};
+use crate::facts::shown;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 
@@ -28,15 +28,17 @@ use crate::hub::problem::{Answer, Refusal};
     responses((status = 200, body = ExportedFacts)))]
 pub async fn export_facts(State(hub): Shared) -> Answer<Json<ExportedFacts>> {
     if let Some(layout) = hub.rules.facts() {
-        return Ok(Json(ExportedFacts { slots: layout.slots, facts: hub.facts.read(list).await? }));
+        return Ok(Json(ExportedFacts {
+            slots: layout.slots,
+            facts: hub.facts.get()?.read(list).await?,
+        }));
     }
     let mirror = with_store(&hub, read_unused_facts).await?;
     Ok(Json(ExportedFacts { slots: 0, facts: list(&mirror) }))
 }
 
 fn list(mirror: &Mirror) -> Vec<Fact> {
-    let all = mirror.after("");
-    all.filter_map(|it| Some(shown(&it.name, (it.revision, it.value.as_ref()?)))).collect()
+    mirror.after("").cloned().filter_map(shown).collect()
 }
 
 /// A read would create the tables for facts, which a game that has never had any must not get.
@@ -59,14 +61,18 @@ pub async fn try_facts(
     Json(facts): Json<Vec<Fact>>,
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(facts.len())?;
-    if hub.rules.facts().is_some() {
-        witnesses::check_enough(&hub).await?;
-    }
     let split = |Fact { name, min_mm, max_mm, hex, game_version, .. }| {
         (name, Value { region: Region { min_mm, max_mm }, game_version, bytes: hex })
     };
     let (names, values): (Vec<_>, Vec<_>) = facts.into_iter().map(split).unzip();
-    let faults = facts::faults_of(hub, values).await?;
+    let faults = match hub.facts.get().cloned() {
+        Ok(facts) => {
+            facts.check_confirmable().await?;
+            let faults = tokio::task::spawn_blocking(move || facts.faults_of(&values)).await;
+            faults.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)?
+        }
+        Err(Refusal(_, why)) => vec![Some(why); values.len()],
+    };
     Ok(Json(names.into_iter().zip(faults).filter_map(|(name, why)| Some((name, why?))).collect()))
 }
 
@@ -151,7 +157,8 @@ pub async fn import_facts(
     let asked = facts.iter().map(|it| (it.name.clone(), Some(it.into()))).collect();
     let mut all = receipt(&headers, &(may_crowd, &facts));
     all.extend(edits(&hub, asked).await?.into_iter().map(|it| Edit { may_crowd, ..it }));
-    facts::change(&hub, all).await.map(|_| StatusCode::NO_CONTENT)
+    hub.facts.get()?.change(all).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// The identities that the game had before patches, in the form of the status's `identity`.

@@ -6,16 +6,15 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde::Serialize;
+use surefoot_facts::{Edit, Message, PassedOn, Record, Seen, Value, receipts};
 use surefoot_game::Region;
 use surefoot_game::WorldTime;
-use surefoot_store::facts::Value;
 use utoipa::IntoParams;
 
 use super::asking::check_bulk;
 use super::caller::Shared;
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
-use crate::facts::seen::{self, Seen};
-use crate::facts::{self, Edit, receipts, shown};
+use crate::facts::shown;
 use crate::game::translator::Calls;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
@@ -44,12 +43,11 @@ pub async fn list_facts(
     State(hub): Shared,
     Query(page): Query<FactsAfter>,
 ) -> Answer<Json<Vec<Fact>>> {
-    check_game(&hub)?;
-    let listed = hub.facts.read(move |mirror| {
+    let listed = hub.facts.get()?.read(move |mirror| {
         let records = mirror.after(page.after.as_deref().unwrap_or_default()).take(MAX_BULK);
-        records.filter_map(|it| Some(shown(&it.name, (it.revision, it.value.as_ref()?)))).collect()
+        records.cloned().filter_map(shown).collect()
     });
-    listed.await.map(Json)
+    Ok(Json(listed.await?))
 }
 
 /// Put or delete up to 4,096 facts at once: all of them, or none.
@@ -72,18 +70,18 @@ pub async fn change_facts(
     }
     let put = put.into_iter().map(|(name, value)| (name, Some(value)));
     all.extend(edits(&hub, put.chain(delete.into_iter().map(|it| (it, None))).collect()).await?);
-    Ok(Json(match accept_loss {
-        true => facts::change_here(&hub, all, true).await?,
-        false => facts::change(&hub, all).await?,
-    }))
+    let saved = match accept_loss {
+        true => hub.facts.get()?.accept_loss(all).await?,
+        false => hub.facts.get()?.change(all).await?,
+    };
+    Ok(Json(saved.into_iter().filter_map(shown).collect()))
 }
 
 /// One fact.
 #[utoipa::path(get, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
     responses((status = 200, body = Fact), (status = 404, description = "There is none")))]
 pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<Json<Fact>> {
-    check_game(&hub)?;
-    let found = hub.facts.read(move |mirror| Some(shown(&name, mirror.get(&name)?))).await?;
+    let found = hub.facts.get()?.read(move |mirror| shown(mirror.record(&name)?.clone())).await?;
     found.map(Json).ok_or_else(|| Refusal::not_found("there is no such fact"))
 }
 
@@ -101,7 +99,8 @@ pub async fn put_fact(
 ) -> Answer<Json<Fact>> {
     let mut all = receipt(&headers, &(&name, &asked));
     all.extend(edits(&hub, [(name, Some(asked))].into()).await?);
-    Ok(Json(facts::change(&hub, all).await?.remove(0)))
+    let saved = hub.facts.get()?.change(all).await?.remove(0);
+    Ok(Json(shown(saved).expect("it was put")))
 }
 
 /// Delete a fact, if there is one.
@@ -115,53 +114,40 @@ pub async fn delete_fact(
     Query(FactCondition { if_revision }): Query<FactCondition>,
     headers: HeaderMap,
 ) -> Answer<StatusCode> {
-    check_game(&hub).and(check_name(&name).map_err(Refusal::bad_request))?;
+    let facts = hub.facts.get()?;
+    check_name(&name).map_err(Refusal::bad_request)?;
     let mut all = receipt(&headers, &(&name, if_revision));
     all.push(Edit { name, value: None, if_revision, may_crowd: false });
-    facts::change(&hub, all).await?;
+    facts.change(all).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn exchange_positions(State(hub): Shared, Json(theirs): Json<u64>) -> Json<Seen> {
-    Json(seen::hear(&hub, theirs).await)
-}
-
-pub async fn witness(State(hub): Shared, Json(position): Json<u64>) -> Answer<()> {
-    facts::witnesses::witness(&hub, position).await
-}
-
-pub async fn hear_of_turn(State(hub): Shared, Json(word): Json<facts::turns::Word>) {
-    hub.facts.turns.hear(word);
-}
-
-pub async fn passed_on(
+pub async fn answer_peer(
     State(hub): Shared,
-    Json(change): Json<facts::writer::PassedOn>,
-) -> Answer<Json<Vec<Fact>>> {
-    check_game(&hub)?;
-    if !change.edits.is_sorted_by(|first, next| first.name < next.name) {
+    Json(it): Json<Message>,
+) -> Answer<Json<Option<Seen>>> {
+    Ok(Json(hub.facts.get()?.answer(it).await))
+}
+
+pub async fn passed_on(State(hub): Shared, Json(it): Json<PassedOn>) -> Answer<Json<Vec<Record>>> {
+    if !it.edits.is_sorted_by(|first, next| first.name < next.name) {
         return Err(Refusal::bad_request("the edits must name each fact once, in order"));
     }
-    facts::change_for_peer(&hub, change).await.map(Json)
+    Ok(Json(hub.facts.get()?.change_for_peer(it).await?))
 }
 
 pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {
-    check_game(&hub)?;
-    facts::loans::lend(hub, after).await
+    let facts = hub.facts.get()?.clone();
+    let loan = hub.for_batches.spawn_blocking(move || postcard::to_stdvec(&facts.lend(after)));
+    loan.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
 }
 
-/// The edits with which a request begins: its receipt, if it has a key.
+/// The edits with which a request begins: its receipt, if it has a key. Another request may have the same key.
 pub(super) fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
-    Vec::from_iter(
-        headers
-            .get(surefoot_api::protocol::KEY)
-            .map(|key| receipts::receipt(key.as_bytes(), asked)),
-    )
-}
-
-fn check_game(hub: &Hub) -> Answer<()> {
-    let refusal = || Refusal::bad_request("this game's state has no room for facts");
-    hub.rules.facts().map(drop).ok_or_else(refusal)
+    Vec::from_iter(headers.get(surefoot_api::protocol::KEY).map(|key| {
+        let text = serde_json::to_vec(&(key.as_bytes(), asked)).expect("it came as JSON");
+        receipts::receipt(blake3::hash(&text).as_bytes())
+    }))
 }
 
 fn check_name(name: &str) -> Result<(), String> {
@@ -174,7 +160,7 @@ pub(super) async fn edits(
     hub: &Hub,
     asked: BTreeMap<String, Option<FactRequest>>,
 ) -> Answer<Vec<Edit>> {
-    check_game(hub)?;
+    hub.facts.get()?;
     let version = hub.cluster.game.version;
     let edits = hub.translator.run_each(Vec::from_iter(asked), move |game, (name, asked)| {
         check_name(&name)?;

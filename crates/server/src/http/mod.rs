@@ -54,7 +54,7 @@ pub use self::caller::bearer;
 use self::caller::{Shared, is_admitted};
 pub use self::feed::point;
 pub use self::metrics::Scrape;
-use crate::facts::{loans, seen, turns, witnesses, writer};
+use crate::facts::{EDITS_PATH, LOAN_PATH, MESSAGE_PATH};
 use crate::hub::problem::{self, Answer, Refusal};
 use crate::hub::{Hub, route};
 use crate::{Config, api};
@@ -120,10 +120,8 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(patch::REHEARSAL_PATH, post(patch::rehearse))
         .route(patch::RESIDENTS_PATH, post(patch::residents))
-        .route(seen::SEEN_PATH, post(facts::exchange_positions))
-        .route(witnesses::WITNESS_PATH, post(facts::witness))
-        .route(turns::TURN_PATH, post(facts::hear_of_turn))
-        .route(loans::LOAN_PATH, post(facts::lend))
+        .route(MESSAGE_PATH, post(facts::answer_peer))
+        .route(LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
 }
 
@@ -138,7 +136,7 @@ fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(backup::try_players))
         .routes(routes!(backup::import_facts))
         .routes(routes!(facts::list_facts, facts::change_facts))
-        .route(writer::EDITS_PATH, post(facts::passed_on))
+        .route(EDITS_PATH, post(facts::passed_on))
 }
 
 fn figure_routes() -> OpenApiRouter<Arc<Hub>> {

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use super::caller::Shared;
 use crate::api::{StoreLoss, StoreStatus};
-use crate::facts::seen;
 use crate::founding::check_owner;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
@@ -76,11 +75,8 @@ fn cannot_tell(map: &Map, store: &Description, shard: ShardId) -> bool {
 
 /// How far any server has seen the log of facts get, and why this one does not serve them, if it does not.
 async fn known_of_facts(hub: &Hub) -> (u64, Option<String>) {
-    if hub.rules.facts().is_none() {
-        return (0, None);
-    }
-    let position = seen::furthest_known(hub).await;
-    (position, hub.facts.read(|_| ()).await.err().map(|Refusal(_, why)| why))
+    let Ok(facts) = hub.facts.get() else { return (0, None) };
+    (facts.furthest_known().await, facts.read(|_| ()).await.err().map(|it| it.1))
 }
 
 /// A new era logs a shard's players out, and without the store they could not log in again. A

@@ -32,7 +32,6 @@ pub use self::shutdown::PlayersLeftBehind;
 pub use self::supervisor::FingerprintSupervisor;
 use self::versions_file::VersionsFile;
 use crate::config::read_world;
-use crate::facts::newcomer;
 use crate::founding;
 use crate::game::translator::Translator;
 use crate::hub::Hub;
@@ -117,7 +116,7 @@ fn join<G: Served>(
         workers: config.advertised_ports(),
     };
     let has_facts = game.surroundings().is_some_and(|it| it.slots > 0);
-    let is_newcomer = has_facts && newcomer::arrives(&config, cluster.id, &coordinator);
+    let is_newcomer = has_facts && crate::facts::seen::arrives(&config, cluster.id, &coordinator);
     // To register voids the disks' seals, so from here a request to stop must wait for new ones.
     let stop = Stop::in_good_order();
     signals::exit_with(1);
@@ -131,7 +130,6 @@ fn join<G: Served>(
         move || drop(versions.seal())
     });
     let translator = Translator::start(game.shared(), me.id, coordinator.clone(), disks.clone())?;
-    let (facts, jobs_for_facts) = crate::facts::queue(is_newcomer);
     let hub = Arc::new(Hub {
         config,
         cluster,
@@ -145,7 +143,7 @@ fn join<G: Served>(
         coordinator,
         heard_leaders: Default::default(),
         store,
-        facts,
+        facts: Default::default(),
         workers,
         secrets: secrets.into(),
         failovers: Default::default(),
@@ -162,7 +160,7 @@ fn join<G: Served>(
         hub.drain_for_good();
     }
     let endings = forward_records(&hub);
-    crate::facts::start(&hub, jobs_for_facts, is_sealed)?;
+    crate::facts::start(&hub, is_sealed, is_newcomer)?;
     for (index, (opened, mailbox)) in (0..).zip(opened.into_iter().zip(mailboxes)) {
         let game = (game.clone(), step_cost);
         spawn_worker(&hub, game, index, opened, mailbox, disks.clone())?;

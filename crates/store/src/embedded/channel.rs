@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use surefoot_facts::Append;
 use surefoot_types::store::{Assignment, Request};
 use surefoot_wire::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,7 +15,6 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::tls::{self, Identity};
-use crate::facts::Append;
 use crate::rules::Replacement;
 use crate::unread_events::EventsCall;
 

@@ -4,11 +4,11 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use surefoot_facts::{Append, Page};
 use surefoot_types::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
 use super::channel::{Call, Channel};
-use crate::facts::{Append, Page};
 use crate::record::GameHistory;
 use crate::rules::{Outcome, Replacement};
 use crate::unread_events::{EventsCall, Texts};

@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result};
 use redb::{ReadTransaction, ReadableTable, Table, TableDefinition, WriteTransaction};
+use surefoot_facts::{Append, Head, PAGE_RECORDS, Page};
 use surefoot_types::store::{Failure, Run};
-
-use crate::facts::{Append, Head, PAGE_RECORDS, Page};
 
 /// Each position, to a record as JSON and the checksum of that.
 const RECORDS: TableDefinition<u64, (&str, u32)> = TableDefinition::new("facts");

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
+use surefoot_facts::{Append, Page};
 use surefoot_game::{Era, SessionId};
 use surefoot_types::map::Cluster;
 use surefoot_types::store::{
@@ -16,7 +17,6 @@ use surefoot_wire::Epoch;
 
 use super::facts::{self, FactTables};
 use super::unread_events::EventTable;
-use crate::facts::{Append, Page};
 use crate::record::{GameHistory, OwnerRecord};
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 

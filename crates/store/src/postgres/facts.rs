@@ -1,12 +1,12 @@
 //! The log of facts in PostgreSQL.
 
 use anyhow::{Context, Result};
+use surefoot_facts::{Append, Head, PAGE_RECORDS, Page};
 use surefoot_types::store::{Failure, Run};
 use tokio_postgres::types::ToSql;
 
 use super::schema::run;
 use super::statements::Connection;
-use crate::facts::{Append, Head, PAGE_RECORDS, Page};
 use crate::rules::check_owner;
 
 /// `pg_restore` makes the index last, so a restore that is half done is not read.

@@ -1,7 +1,7 @@
 //! The log of facts in the real stores, and the mirrors that servers keep of it.
 
+use surefoot_facts::{Mirror, PAGE_RECORDS, Page, Value};
 use surefoot_game::Region;
-use surefoot_store::facts::{Mirror, PAGE_RECORDS, Page, Value};
 use surefoot_store::{Client, FactsPort};
 use surefoot_types::store::Failure;
 

@@ -1,7 +1,7 @@
 //! What an accepted loss of facts means when its log meets another copy, or a mirror of one.
 
+use surefoot_facts::{ACCEPTED_LOSS, Mirror};
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{ACCEPTED_LOSS, Mirror};
 
 use crate::embedded::Embedded;
 use crate::facts::{HOUR_US, catch_up, contents, fresh_mirror, large_world, write};

@@ -3,12 +3,12 @@
 //! Facts change until the world is closed. So their log is then fenced, and they are tried again.
 
 use anyhow::{Context, Result, anyhow};
+use surefoot_facts::Atlas;
+use surefoot_facts::Mirror;
 use surefoot_game::{Game, Loaded, SessionId};
 use surefoot_node::guard::Guard;
 use surefoot_node::incident::{Call, Incident};
 use surefoot_node::store::Failure;
-use surefoot_server::facts::Atlas;
-use surefoot_store::facts::Mirror;
 use surefoot_store::{Client, FactsPort};
 
 use super::fleet::Fleet;

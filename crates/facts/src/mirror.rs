@@ -94,6 +94,11 @@ impl Mirror {
         Some((*revision, value.as_ref()?))
     }
 
+    /// A name's last change.
+    pub fn record(&self, name: &str) -> Option<&Record> {
+        Some(&self.by_name.get(name)?.record)
+    }
+
     /// The last that a patch of `cluster` has put in the log.
     pub fn fence(&self, cluster: u64) -> Option<Fence> {
         let fences = self.markers(fence_prefix(cluster)).filter_map(|(version, revision)| {

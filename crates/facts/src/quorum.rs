@@ -5,25 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use surefoot_node::map::ServerId;
-
-use crate::hub::Hub;
+use surefoot_types::map::ServerId;
 
 /// So many peers note a change before it is confirmed, beside the server that has made it.
 pub(super) const WITNESSES: usize = 2;
 
 /// The zone of each member.
-pub(super) struct Quorum(BTreeMap<ServerId, String>);
+pub(super) struct Quorum(pub BTreeMap<ServerId, String>);
 
 impl Quorum {
-    pub fn of(hub: &Hub) -> Quorum {
-        hub.coordinator.read(|map| {
-            Quorum(
-                map.members.values().chain([&hub.me]).map(|it| (it.id, it.zone.clone())).collect(),
-            )
-        })
-    }
-
     pub fn members(&self) -> impl ExactSizeIterator<Item = ServerId> {
         self.0.keys().copied()
     }

@@ -4,14 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use surefoot_game::{Region, SurroundingsLayout};
-use surefoot_node::facts::{Crowded, Fact, Facts, MAX_FACTS_IN_A_CELL};
-use surefoot_store::facts::Value;
-
-use crate::api;
+use surefoot_types::facts::{Crowded, Fact, Facts, MAX_FACTS_IN_A_CELL};
 
 /// Every server holds them all.
 const MAX_FACTS: usize = 1_000_000;
 
+/// Every fact that players can learn.
 pub struct Atlas {
     layout: SurroundingsLayout,
     by_name: HashMap<String, Arc<Fact>>,
@@ -27,11 +25,12 @@ pub struct Sketch {
 }
 
 impl Atlas {
+    /// An empty one.
     pub fn new(layout: SurroundingsLayout) -> Atlas {
         Atlas { layout, by_name: HashMap::new(), by_place: Facts::default() }
     }
 
-    pub fn by_place(&self) -> &Facts {
+    pub(crate) fn by_place(&self) -> &Facts {
         &self.by_place
     }
 
@@ -45,11 +44,11 @@ impl Atlas {
         Ok(fact.into())
     }
 
-    pub fn get(&self, name: &str) -> Option<&Fact> {
+    pub(crate) fn get(&self, name: &str) -> Option<&Fact> {
         self.by_name.get(name).map(|it| &**it)
     }
 
-    pub fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) {
+    pub(crate) fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) {
         let old = match &fact {
             Some(fact) => self.by_name.insert(name.into(), fact.clone()),
             None => self.by_name.remove(name),
@@ -58,6 +57,7 @@ impl Atlas {
         fact.into_iter().for_each(|fact| self.by_place.insert(fact));
     }
 
+    /// A copy of its places.
     pub fn sketch(&self) -> Sketch {
         Sketch {
             slots: self.layout.slots,
@@ -68,6 +68,7 @@ impl Atlas {
 }
 
 impl Sketch {
+    /// For states with so many slots.
     pub fn empty(slots: usize) -> Sketch {
         Sketch { slots, count: 0, by_place: Facts::default() }
     }
@@ -107,10 +108,4 @@ impl Sketch {
             Ok(()) => Ok(()),
         }
     }
-}
-
-/// A fact as the API shows it.
-pub fn shown(name: &str, (revision, value): (u64, &Value)) -> api::Fact {
-    let Value { region: Region { min_mm, max_mm }, game_version, ref bytes } = *value;
-    api::Fact { name: name.into(), revision, min_mm, max_mm, hex: bytes.clone(), game_version }
 }

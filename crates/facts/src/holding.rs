@@ -2,33 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result};
-use axum::http::StatusCode;
+use anyhow::Result;
+use http::StatusCode;
 use surefoot_game::SurroundingsLayout;
-use surefoot_node::facts::{Fact, Facts};
-use surefoot_store::facts::{Append, Loan, Mirror, Page, Value};
-use tokio::runtime::Handle;
+use surefoot_types::facts::{Fact, Facts};
 
-use super::atlas::Sketch;
-use super::{Atlas, Change, Edit, receipts};
-use crate::api::MAX_BULK;
-use crate::game::translator::Calls;
-use crate::hub::Hub;
-use crate::hub::problem::{Answer, Refusal};
-use crate::worker::Control;
+use crate::keeper::BATCH;
+use crate::service::Change;
+use crate::{
+    Answer, Append, Atlas, Edit, Host, Loan, Migration, Mirror, Page, Refusal, Sketch, Value,
+    receipts,
+};
 
 /// Nobody waits for the store or a peer while it has this locked.
 pub struct Holding {
-    runtime: Handle,
     mirror: Mirror,
     atlas: Atlas,
     /// The names whose facts the mirror has changed, and the atlas has yet to.
     unplaced: Vec<String>,
     /// The revision of each fact that the game could not migrate, and that the atlas therefore lacks.
     unreadable: BTreeMap<String, u64>,
-    /// [`Translator::releases`](crate::game::translator::Translator::releases), when those were last tried.
+    /// [`Host::releases`], when those were last tried.
     releases: u64,
     /// Whether the atlas has changed since the workers were given it.
     has_news: bool,
@@ -41,7 +36,6 @@ impl Holding {
     pub fn new(layout: SurroundingsLayout) -> Holding {
         let (mirror, unplaced, published) = Default::default();
         Holding {
-            runtime: Handle::current(),
             mirror,
             atlas: Atlas::new(layout),
             unplaced,
@@ -60,8 +54,8 @@ impl Holding {
         self.mirror.renewal(cluster)
     }
 
-    pub fn take_page(&mut self, page: Page, hub: &Hub) {
-        self.mirror.vouch(hub.facts.vouched.load(Relaxed));
+    pub fn take_page(&mut self, page: Page, vouched: u64) {
+        self.mirror.vouch(vouched);
         self.unplaced.extend(self.mirror.take(page));
     }
 
@@ -69,23 +63,22 @@ impl Holding {
         self.unplaced.extend(self.mirror.take_own(page));
     }
 
-    pub fn take_loan(&mut self, loan: Loan, hub: &Hub) {
-        self.mirror.vouch(hub.facts.vouched.load(Relaxed));
+    pub fn take_loan(&mut self, loan: Loan, vouched: u64) {
+        self.mirror.vouch(vouched);
         self.unplaced.extend(self.mirror.take_loan(loan));
     }
 
     /// Gives the workers the mirror's facts.
-    pub fn publish(&mut self, hub: &Hub) -> Result<()> {
+    pub fn publish(&mut self, host: &impl Host) -> Result<()> {
         let position = self.mirror.furthest();
-        hub.facts.note_held(position);
-        self.place(hub)?;
+        self.place(host)?;
         let has_news = std::mem::take(&mut self.has_news);
         if has_news || self.published.last().is_none_or(|it| it.position < position) {
             let mut facts = self.atlas.by_place().clone();
             facts.position = position;
             facts.unreadable = self.unreadable.values().copied().collect();
             let facts = Arc::new(facts);
-            hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
+            host.publish(facts.clone());
             self.published.push(facts);
         }
         self.published.retain(|it| Arc::strong_count(it) > 1);
@@ -93,16 +86,16 @@ impl Holding {
     }
 
     /// Brings the atlas up to the mirror, and tells no worker.
-    pub fn place(&mut self, hub: &Hub) -> Result<()> {
-        let releases = hub.translator.releases();
+    pub fn place(&mut self, host: &impl Host) -> Result<()> {
+        let releases = host.releases();
         if std::mem::replace(&mut self.releases, releases) != releases {
             self.unplaced.extend(self.unreadable.keys().cloned());
         }
         self.has_news |= !self.unplaced.is_empty();
         // An error leaves only the rest to be done.
-        while let Some(names) = self.unplaced.rchunks(MAX_BULK).next() {
+        while let Some(names) = self.unplaced.rchunks(BATCH).next() {
             let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
-            let known = self.as_players_know(hub, &held, Calls::migrate_stored_fact)?;
+            let known = self.as_players_know(host, &held, Migration::Stored)?;
             for ((name, held), fact) in names.iter().zip(held).zip(known) {
                 self.unreadable.remove(name);
                 if let (Err(why), Some((revision, _))) = (&fact, held) {
@@ -118,28 +111,25 @@ impl Holding {
     }
 
     /// For each value, why no player could know it, if none could.
-    pub fn faults_of(&self, hub: &Hub, values: &[Value]) -> Result<Vec<Option<String>>> {
+    pub fn faults_of(&self, host: &impl Host, values: &[Value]) -> Result<Vec<Option<String>>> {
         let values = Vec::from_iter(values.iter().map(|it| Some((0, it))));
-        let known = self.as_players_know(hub, &values, Calls::migrate_stored_fact)?;
+        let known = self.as_players_know(host, &values, Migration::Stored)?;
         Ok(known.into_iter().map(Known::err).collect())
     }
 
     /// Each value with its revision, in the cluster's version of the game.
     fn as_players_know(
         &self,
-        hub: &Hub,
+        host: &impl Host,
         values: &[Option<(u64, &Value)>],
-        migrate: Migration,
+        which: Migration,
     ) -> Result<Vec<Known>> {
-        let ours = hub.cluster.game.version;
+        let ours = host.game_version();
         let earlier = values.iter().flatten().filter(|(_, it)| it.game_version < ours);
         let earlier = Vec::from_iter(earlier.map(|(_, it)| (it.game_version, it.bytes.clone())));
         let mut migrated = Vec::new().into_iter();
         if !earlier.is_empty() {
-            let job = hub
-                .translator
-                .run_each(earlier, move |game, (from, old)| migrate(game, from, &old));
-            migrated = self.runtime.block_on(job).context("the game's code is stuck")?.into_iter();
+            migrated = host.migrate(earlier, which)?.into_iter();
         }
         let mut know = |(revision, value): (u64, &Value)| match value.game_version {
             version if version > ours => Err(format!("it is of version {version} of the game")),
@@ -151,7 +141,7 @@ impl Holding {
 
     /// Returns a verdict on each of the first `changes`, as one transaction, and for a repeat its first revision.
     /// A refusal may rest on an earlier one of them, so it holds only if that transaction is committed.
-    pub fn draft(&self, hub: &Hub, changes: &[Change]) -> Vec<Answer<Option<u64>>> {
+    pub fn draft(&self, host: &impl Host, changes: &[Change]) -> Vec<Answer<Option<u64>>> {
         let (mut names, mut sketch, mut verdicts) = (BTreeSet::new(), self.atlas.sketch(), vec![]);
         // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
         while let Some(Change { edits, .. }) = changes.get(verdicts.len())
@@ -161,10 +151,10 @@ impl Holding {
                 Some(Ok(revision)) => Ok(Some(revision)),
                 // A receipt has no room for the reason, but that mostly still holds.
                 Some(Err(first)) => {
-                    let now = self.try_edits(hub, edits, sketch.clone(), names.len()).err();
+                    let now = self.try_edits(host, edits, sketch.clone(), names.len()).err();
                     Err(now.filter(|it| it.0 == first.0).unwrap_or(first))
                 }
-                None => self.try_edits(hub, edits, sketch.clone(), names.len()).map(|changed| {
+                None => self.try_edits(host, edits, sketch.clone(), names.len()).map(|changed| {
                     names.extend(edits.iter().map(|it| &it.name));
                     sketch = changed;
                     None
@@ -179,12 +169,12 @@ impl Holding {
     /// that facts can change places in one request.
     fn try_edits(
         &self,
-        hub: &Hub,
+        host: &impl Host,
         edits: &[Edit],
         mut sketch: Sketch,
         earlier: usize,
     ) -> Answer<Sketch> {
-        let refusal = |status, name, why| Refusal::new(status, format!("fact `{name}`: {why}"));
+        let refusal = |status, name, why| Refusal(status, format!("fact `{name}`: {why}"));
         for Edit { name, if_revision, .. } in edits {
             let revision = || self.mirror.get(name).map_or(0, |(revision, _)| revision);
             if if_revision.is_some_and(|it| it != revision()) {
@@ -197,7 +187,7 @@ impl Holding {
         let values =
             edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
         let facts = self
-            .as_players_know(hub, &Vec::from_iter(values), Calls::migrate_fact)
+            .as_players_know(host, &Vec::from_iter(values), Migration::Asked)
             .map_err(Refusal::unavailable)?;
         for (Edit { name, may_crowd, .. }, fact) in edits.iter().zip(facts) {
             if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
@@ -212,8 +202,6 @@ impl Holding {
         Ok(sketch)
     }
 }
-
-type Migration = fn(&Calls, u32, &[u8]) -> Result<Vec<u8>, String>;
 
 /// A fact as players know it, or `None` if it is deleted, or why no player can know it.
 type Known = Result<Option<Arc<Fact>>, String>;

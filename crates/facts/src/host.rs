@@ -1,0 +1,125 @@
+//! All that the logic of facts needs of the server that it runs in.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::{Either, select};
+use serde::{Deserialize, Serialize};
+use surefoot_game::Time;
+use surefoot_types::facts::Facts;
+use surefoot_types::map::ServerId;
+use surefoot_types::store::Run;
+
+use crate::turns::Word;
+use crate::{Answer, Append, Fence, Loan, Page, PassedOn, Record, Seen};
+
+/// What one server tells another, which gives it to [`Service::answer`](crate::Service::answer).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Message {
+    /// The log has got this far.
+    Seen(u64),
+    /// The same, but it is answered only once the receiver is a witness of that.
+    Witness(u64),
+    /// The sender wants a turn, or no longer does.
+    Turn(Word),
+}
+
+/// Why a call got no answer.
+pub struct Unanswered {
+    /// In words.
+    pub why: String,
+    /// False if it surely never arrived, and never will.
+    pub may_arrive: bool,
+}
+
+/// Which facts are migrated.
+#[derive(Clone, Copy)]
+pub enum Migration {
+    /// Those of a request.
+    Asked,
+    /// Those of the store, which every server will try.
+    Stored,
+}
+
+/// A server, or a simulated one. No call may wait for ever.
+#[expect(async_fn_in_trait, reason = "only concrete hosts' futures are sent between threads")]
+pub trait Host {
+    /// This server.
+    fn me(&self) -> ServerId;
+    /// Its cluster's ID.
+    fn cluster(&self) -> u64;
+    /// The version of the game that it runs.
+    fn game_version(&self) -> u32;
+    /// By a monotonic clock.
+    fn now(&self) -> Time;
+    /// Waits.
+    async fn sleep(&self, span: Duration);
+    /// The date that the servers agree on.
+    async fn unix_ms(&self) -> Result<u64>;
+    /// Any number.
+    fn random(&self) -> usize;
+    /// Is told after each round of the keeper why facts cannot change here, if they cannot.
+    fn report(&self, trouble: Option<&str>);
+
+    /// The zone of each member, as this server last heard from the coordinator.
+    fn members(&self) -> BTreeMap<ServerId, String>;
+    /// The runs of the store that it has heard of, in order.
+    fn listed_runs(&self) -> Vec<Run>;
+    /// Has the store's present run listed soon.
+    fn list_run(&self);
+    /// Whether the last two are up to date.
+    fn reaches_coordinator(&self) -> bool;
+    /// Fails unless the world is open for this server's build. `fence` is the last in the log.
+    fn check_open(&self, fence: Option<Fence>) -> Result<()>;
+
+    /// The records that follow a position.
+    async fn read(&self, after: u64) -> Result<Page>;
+    /// Returns once the change is durable, or false if the log's head is not the expected one.
+    async fn append(&self, append: Append) -> Result<bool>;
+    /// Fails unless the database that has been read can still commit, which a deposed primary cannot.
+    async fn confirm_reads(&self) -> Result<()>;
+    /// For how long the present call has heard nothing from the store.
+    fn store_silence(&self) -> Duration;
+
+    /// Those in other zones come first, and then those that follow this server. `None` if it cannot tell.
+    async fn peers_that_are_up(&self) -> Option<Vec<ServerId>>;
+    /// The peer that is to make the changes which lose a race, unless that is this server.
+    async fn writer(&self) -> Option<ServerId>;
+    /// Sends a message at once, whether or not its answer is awaited.
+    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Seen>>;
+    /// Calls [`Service::lend`](crate::Service::lend) on a peer.
+    async fn borrow(&self, from: ServerId, after: u64) -> Option<Loan>;
+    /// Calls [`Service::change_for_peer`](crate::Service::change_for_peer) on a peer.
+    async fn pass_on(
+        &self,
+        to: ServerId,
+        change: PassedOn,
+    ) -> Result<Answer<Vec<Record>>, Unanswered>;
+
+    /// Returns whether this server's disk has noted that position in time.
+    async fn save_soon(&self, position: u64) -> bool;
+    /// Passes that on to any process that replaces this one.
+    fn note_informed(&self, run: Run, position: u64);
+
+    /// What the game makes of each fact of an earlier version. It blocks.
+    fn migrate(
+        &self,
+        facts: Vec<(u32, Vec<u8>)>,
+        which: Migration,
+    ) -> Result<Vec<Result<Vec<u8>, String>>>;
+    /// It rises whenever a stored fact that could not be migrated is worth another try.
+    fn releases(&self) -> u64;
+    /// Gives the workers these facts.
+    fn publish(&self, facts: Arc<Facts>);
+
+    /// Gives up `work` after `limit`.
+    async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.sleep(limit))).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+}

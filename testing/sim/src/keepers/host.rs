@@ -1,0 +1,221 @@
+//! A simulated server, as the logic of facts sees it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::channel::oneshot;
+use surefoot_facts::{
+    Answer, Append, Fence, Host, Loan, Message, Migration, Page, PassedOn, Record, Seen, Service,
+    Unanswered,
+};
+use surefoot_game::Time;
+use surefoot_node::facts::Facts;
+use surefoot_node::map::ServerId;
+use surefoot_node::store::Run;
+
+use super::backend::listing_of;
+use super::store::Log;
+use super::{COORDINATOR, STORE, Scene, end_of};
+
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+/// Gossip calls a server down that has been silent for so long.
+const DOWN_AFTER: Duration = Duration::from_millis(300);
+
+pub(super) struct Machine {
+    pub scene: Rc<Scene>,
+    pub id: ServerId,
+    /// Since when a call has been waiting for the store.
+    pub waiting_since: Cell<Option<Time>>,
+}
+
+impl Machine {
+    fn reaches_store(&self) -> bool {
+        self.scene.reaches(end_of(self.id), STORE) && self.scene.store.borrow().outages == 0
+    }
+
+    /// Either way of the call may be lost.
+    async fn call_store<T>(&self, act: impl FnOnce(&mut Log) -> T) -> Result<T> {
+        let scene = &self.scene;
+        self.waiting_since.set(Some(scene.now()));
+        scene.travel().await;
+        let done = self.reaches_store().then(|| act(&mut scene.store.borrow_mut().log));
+        scene.travel().await;
+        let done = done.filter(|_| self.reaches_store() && !scene.has_mishap());
+        if done.is_none() {
+            scene.sleep_millis(1..=1_000).await;
+        }
+        self.waiting_since.set(None);
+        done.map_or_else(|| bail!("the store does not answer"), Ok)
+    }
+
+    /// As over TCP, a request or an answer that meets a cut may arrive when that ends.
+    fn call<T: 'static, F: AsyncFnOnce(&Service<Machine>) -> T + 'static>(
+        &self,
+        to: ServerId,
+        call: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let (scene, ends) = (self.scene.clone(), (end_of(self.id), end_of(to)));
+        let (reply, answer) = oneshot::channel();
+        self.scene.tasks.spawn(None, async move {
+            let answered = async {
+                scene.cross(ends).await?;
+                let answer = scene.ask(to, call).await?;
+                scene.cross(ends).await.map(|()| answer)
+            };
+            if let Some(answer) = answered.await {
+                reply.send(answer).ok();
+            } else {
+                scene.sleep_millis(1..=3_000).await;
+            }
+        });
+        async { answer.await.ok() }
+    }
+
+    fn up(&self) -> Vec<ServerId> {
+        let (now, servers) = (self.now(), self.scene.servers.borrow());
+        let me = &servers[usize::from(self.id.0)];
+        let is_up = |id: &&ServerId| me.heard.get(id).is_some_and(|at| now - *at < DOWN_AFTER);
+        me.map.members.keys().filter(is_up).copied().collect()
+    }
+}
+
+impl Host for Machine {
+    fn me(&self) -> ServerId {
+        self.id
+    }
+
+    fn cluster(&self) -> u64 {
+        1
+    }
+
+    fn game_version(&self) -> u32 {
+        1
+    }
+
+    fn now(&self) -> Time {
+        self.scene.now()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        self.scene.tasks.sleep(span).await
+    }
+
+    async fn unix_ms(&self) -> Result<u64> {
+        Ok(START_UNIX_MS + self.now().millis() + self.scene.server(self.id).date_ahead_ms)
+    }
+
+    fn random(&self) -> usize {
+        self.scene.rng.borrow_mut().number() as usize
+    }
+
+    fn report(&self, trouble: Option<&str>) {
+        trouble.inspect(|why| tracing::debug!("server {}: {why}", self.id.0));
+    }
+
+    fn members(&self) -> BTreeMap<ServerId, String> {
+        self.scene.server(self.id).map.members.clone()
+    }
+
+    fn listed_runs(&self) -> Vec<Run> {
+        self.scene.server(self.id).map.runs.clone()
+    }
+
+    fn list_run(&self) {}
+
+    fn reaches_coordinator(&self) -> bool {
+        self.scene.reaches(end_of(self.id), COORDINATOR)
+    }
+
+    fn check_open(&self, _: Option<Fence>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn read(&self, after: u64) -> Result<Page> {
+        self.call_store(|log| log.read(after)).await
+    }
+
+    async fn append(&self, append: Append) -> Result<bool> {
+        if self.scene.has_mishap() {
+            let scene = self.scene.clone();
+            self.scene.tasks.spawn(None, async move {
+                scene.sleep_millis(1..=4_000).await;
+                scene.store.borrow_mut().log.append(append);
+            });
+            self.scene.sleep_millis(1..=1_000).await;
+            bail!("the store does not answer");
+        }
+        self.call_store(|log| log.append(append)).await
+    }
+
+    async fn confirm_reads(&self) -> Result<()> {
+        self.call_store(|_| ()).await
+    }
+
+    fn store_silence(&self) -> Duration {
+        self.waiting_since.get().map_or(Duration::ZERO, |since| self.now() - since)
+    }
+
+    async fn peers_that_are_up(&self) -> Option<Vec<ServerId>> {
+        let (mut peers, zones) = (self.up(), self.members());
+        peers.retain(|it| *it != self.id);
+        peers.sort_by_key(|it| (zones[it] == zones[&self.id], *it < self.id));
+        Some(peers)
+    }
+
+    async fn writer(&self) -> Option<ServerId> {
+        self.up().first().copied().filter(|it| *it != self.id)
+    }
+
+    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Seen>> {
+        let answer = self.call(to, async move |it| it.answer(message).await);
+        async { answer.await? }
+    }
+
+    async fn borrow(&self, from: ServerId, after: u64) -> Option<Loan> {
+        self.call(from, async move |it| it.lend(after)).await
+    }
+
+    async fn pass_on(
+        &self,
+        to: ServerId,
+        change: PassedOn,
+    ) -> Result<Answer<Vec<Record>>, Unanswered> {
+        let answer = self.call(to, async move |it| it.change_for_peer(change).await).await;
+        answer.ok_or(Unanswered { why: "the connection broke".into(), may_arrive: true })
+    }
+
+    async fn save_soon(&self, position: u64) -> bool {
+        if self.scene.server(self.id).disk.position < position {
+            self.scene.travel().await;
+            self.scene.save(self.id);
+        }
+        true
+    }
+
+    fn note_informed(&self, _: Run, _: u64) {}
+
+    fn migrate(
+        &self,
+        _: Vec<(u32, Vec<u8>)>,
+        _: Migration,
+    ) -> Result<Vec<Result<Vec<u8>, String>>> {
+        unreachable!("the game has one version")
+    }
+
+    fn releases(&self) -> u64 {
+        0
+    }
+
+    fn publish(&self, facts: Arc<Facts>) {
+        let listing = listing_of(&facts);
+        tracing::debug!("server {} publishes {} {listing:?}", self.id.0, facts.position);
+        let verdict = self.scene.judge.borrow().check_whole(&listing);
+        self.scene.note(verdict, &format!("server {} gives its workers", self.id.0));
+        self.scene.server(self.id).published = Some(facts);
+        self.scene.note_held(self.id);
+    }
+}
