@@ -11,6 +11,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use crate::commands::{CommandLog, Lineage, MAX_PENDING_COMMANDS, Receipt};
 use crate::events::{CarriedEvents, EventCursor, EventPage};
+use crate::facts_head::{FACTS_SHARD, FactsHead, FactsOffer};
 use crate::incident::Incident;
 use crate::map::Cluster;
 use crate::store::Serial;
@@ -78,6 +79,8 @@ pub enum Request {
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
     /// Asks any worker, not only the leader, how far its replica has got. Gives [`Response::LogPosition`].
     LogPosition { shard: ShardId },
+    /// Gives [`Response::FactsHead`], as it is after this offer. It is answered in a closed world too.
+    FactsHead(FactsOffer),
     /// Asks which era the shard's players are in. Gives [`Response::Era`].
     Era { shard: ShardId },
     /// Counts the shard's players whom a read would call online. Gives [`Response::Online`].
@@ -194,6 +197,8 @@ pub enum Response {
     LogPosition(Option<(Epoch, u64)>),
     /// The shard's entry into this era is committed.
     Era(Era),
+    /// See [`Request::FactsHead`].
+    FactsHead(FactsHead),
     /// How many players are online.
     Online(u64),
     /// A store whose serial for the shard is lower than this has lost writes.
@@ -326,6 +331,7 @@ impl Request {
             | Request::CarryEvents { shard, .. }
             | Request::Residents { shard, .. }
             | Request::Export { shard, .. } => *shard,
+            Request::FactsHead(_) => FACTS_SHARD,
         }
     }
 }

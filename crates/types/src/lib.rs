@@ -8,6 +8,7 @@ pub mod disk;
 pub mod draft;
 pub mod events;
 pub mod facts;
+pub mod facts_head;
 pub mod incident;
 pub mod map;
 mod memory_disk;

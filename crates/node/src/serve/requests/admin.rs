@@ -13,6 +13,7 @@ use super::{deletion, events, expiry, kick, restore_start};
 use crate::admin::{Act, Failure, Player, Request, RequestId, Response};
 use crate::commands::CommandLog;
 use crate::counters::Count;
+use crate::facts_head::FactsOffer;
 use crate::incident::Call;
 use crate::serve::input::reply::list_commands;
 use crate::serve::serving::{Run, Serving};
@@ -34,7 +35,10 @@ pub(in crate::serve) fn handle_request<G: Game>(
 ) {
     // An operator's word or a dry run waits for these, and may be needed before the world can open.
     let is_awaited = serving.cx.vitals.is_patching
-        && matches!(request, Request::Era { .. } | Request::Residents { .. });
+        && matches!(
+            request,
+            Request::Era { .. } | Request::Residents { .. } | Request::FactsHead(_)
+        );
     if serving.is_stalled() && !is_awaited {
         return serving.say_busy(id);
     }
@@ -71,12 +75,9 @@ pub(in crate::serve) fn handle_request<G: Game>(
         }
         Request::Export { after, .. } => return export(serving, id, *after),
         Request::Residents { after, .. } => residents(serving, *after),
-        Request::Era { .. } => {
-            return respond(serving, id, Response::Era(serving.replica.sessions.era));
-        }
-        Request::LastWrite { .. } => {
-            return respond(serving, id, Response::LastWrite(serving.replica.sessions.stored));
-        }
+        Request::Era { .. } => Response::Era(serving.replica.sessions.era),
+        Request::LastWrite { .. } => Response::LastWrite(serving.replica.sessions.stored),
+        &Request::FactsHead(offer) => take_offer(serving, offer),
         Request::Online { .. } => count_online(serving, false),
         Request::Visiting { .. } => count_online(serving, true),
         Request::Visitors { .. } => restore_start::visitors(serving),
@@ -102,6 +103,15 @@ pub(in crate::serve) fn handle_request<G: Game>(
         Request::Suspects { .. } => Response::Players(suspects(serving)),
     };
     respond(serving, id, response);
+}
+
+fn take_offer<G: Game>(serving: &mut Serving<G>, offer: FactsOffer) -> Response {
+    let old = serving.replica.sessions.facts_head;
+    let new = old.after(serving.placement.salvaged_in, offer);
+    if new != old {
+        serving.replica.record(&Entry::FactsHead(new.into()));
+    }
+    Response::FactsHead(new)
 }
 
 fn suspects<G: Game>(serving: &Serving<G>) -> Vec<Player> {
