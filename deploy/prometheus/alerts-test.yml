@@ -305,8 +305,9 @@ tests:
   - name: SurefootSlowReplies fires
     interval: 15s
     input_series:
-      - { series: 'surefoot_reply_hold_seconds_count{instance="a"}', values: 0+1000x60 }
-      - { series: 'surefoot_reply_hold_seconds_bucket{instance="a",le="0.02"}', values: 0+980x60 }
+      - { series: 'surefoot_due_inputs_total{instance="a"}', values: 0+1000x60 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="stalled"}', values: 0+12x60 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="link"}', values: 0+8x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootSlowReplies", alertstate="firing"}) or vector(0)
         eval_time: 15m
@@ -314,8 +315,9 @@ tests:
   - name: SurefootSlowReplies is quiet
     interval: 15s
     input_series:
-      - { series: 'surefoot_reply_hold_seconds_count{instance="a"}', values: 0+1000x60 }
-      - { series: 'surefoot_reply_hold_seconds_bucket{instance="a",le="0.02"}', values: 0+995x60 }
+      - { series: 'surefoot_due_inputs_total{instance="a"}', values: 0+1000x60 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="stalled"}', values: 0+3x60 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="link"}', values: 0+2x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootSlowReplies", alertstate="firing"}) or vector(0)
         eval_time: 15m

@@ -153,11 +153,14 @@ groups:
           runbook: docs/runbook-load.md#surefootworkeroverloaded
 
       - alert: SurefootSlowReplies
-        expr: sum by (instance) (rate(surefoot_reply_hold_seconds_bucket{le="0.02"}[2m])) < 0.99 * sum by (instance) (rate(surefoot_reply_hold_seconds_count[2m]))
+        expr: >-
+          topk by (instance) (1, sum by (instance, cause) (rate(surefoot_late_inputs_total[2m])))
+          and on (instance) sum by (instance) (rate(surefoot_late_inputs_total[2m])) > 0.01 * sum by (instance) (rate(surefoot_due_inputs_total[2m]))
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A server holds over 1% of its replies for more than 20 ms.
+          summary: A server answers over 1% of its inputs late.
+          description: The label `cause` says why most of them are.
           runbook: docs/runbook-load.md#surefootslowreplies
 
       - alert: SurefootRepeatedFailovers

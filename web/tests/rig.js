@@ -50,6 +50,7 @@ export async function startCluster([program, ...flags] = SKYREACH, { world, ...o
   };
   return {
     url,
+    pid: up.pid,
     dir,
     servers: () => read('cluster').split(','),
     adminToken: () => read('secrets.toml').match(/admin = \[\s*"(.+?)"/)[1],

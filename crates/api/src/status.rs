@@ -57,7 +57,8 @@ pub struct ClusterStatus {
     pub store: StoreStatus,
     /// Each has `id`, `incarnation`, `zone`, `admin`, `workers` (their `players` and `peers`
     /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `session_limit`,
-    /// `busy_percent`, `store`, `unsaved`, `outvoted`, `lease_quorum`, `followers`,
+    /// `busy_percent`, `punctuality` (the `on_time_share` of the last five seconds' inputs, and what
+    /// the rest were `late_because` of), `store`, `unsaved`, `outvoted`, `lease_quorum`, `followers`,
     /// `lacks_coordinator`, and `is_drained` if a drain has emptied it).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
@@ -154,6 +155,9 @@ pub struct Failover {
     pub shards: u32,
     /// From the first claim until the last of them had its new leader. Detection came before.
     pub took_ms: u64,
+    /// The longest that any of their players went without a leader, from when the old one was last heard.
+    #[serde(default)]
+    pub paused_ms: u64,
 }
 
 /// What a readiness check leaves out.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use enum_map::{Enum, EnumMap};
 use strum::IntoStaticStr;
 
+use crate::punctuality::LateCause;
+
 /// Something that happened. `<&str>::from` gives its name for metrics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -151,6 +153,10 @@ pub struct Counters {
     pub moves: EnumMap<MoveCause, u64>,
     /// How long each packet for a client waited for what it reveals to be committed.
     pub reply_holds: Durations,
+    /// The inputs whose 20 ms have run out, with those that a worker had players forgo.
+    pub due_inputs: u64,
+    /// Those of them that were not answered in that time.
+    pub late_inputs: EnumMap<LateCause, u64>,
 }
 
 /// A histogram of how long something took.

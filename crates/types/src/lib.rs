@@ -13,6 +13,7 @@ pub mod incident;
 pub mod map;
 mod memory_disk;
 mod memory_store;
+pub mod punctuality;
 pub mod rank;
 pub mod settings;
 pub mod status;

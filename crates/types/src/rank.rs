@@ -49,6 +49,9 @@ impl Load {
             level: _,
             calm: _,
             is_in_use: _,
+            // Only operators are told these.
+            punctuality: _,
+            takeover_pause_ms: _,
             // These are no troubles.
             is_drained: _,
             is_saving: _,

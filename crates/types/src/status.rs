@@ -5,6 +5,7 @@ use surefoot_game::Era;
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::map::{Member, Placement, WorkerId};
+use crate::punctuality::Punctuality;
 
 /// Every server and every shard. Figures for other workers come by gossip, and lag a little.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +52,12 @@ pub struct Load {
     pub level: u8,
     /// Whether it has had time to spare, and no standing queue for a while.
     pub calm: bool,
+    /// How many of its inputs it has answered on time lately.
+    #[serde(default)]
+    pub punctuality: Punctuality,
+    /// The longest that players went without a leader, of the shards that it has just taken over.
+    #[serde(skip)]
+    pub takeover_pause_ms: u32,
     /// How it finds the player store.
     pub store: StoreHealth,
     /// The offline players that it has yet to write to the store. While it drains, the online too.
@@ -86,6 +93,13 @@ pub struct Load {
     /// Whether it has no room, or its players take much of its time.
     #[serde(skip)]
     pub is_in_use: bool,
+}
+
+impl ServerStatus {
+    /// Of all its workers' inputs together. `None` if it has no players.
+    pub fn punctuality(&self) -> Option<Punctuality> {
+        Punctuality::together(self.loads.iter().map(|it| (it.punctuality, it.sessions)))
+    }
 }
 
 impl Status {

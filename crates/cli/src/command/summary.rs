@@ -28,6 +28,7 @@ pub fn describe(status: &ClusterStatus) -> String {
         lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
     lines.extend(status.coordinator_trouble.iter().map(|why| format!("Because {why}.")));
+    lines.extend(status.servers.iter().filter_map(lateness));
     lines.extend(undated(&status.servers));
     lines.extend(store(&status.store));
     if !status.is_served() {
@@ -60,12 +61,22 @@ pub fn describe(status: &ClusterStatus) -> String {
     }
     for failover in status.failovers.iter().rev().take(FAILOVERS_SHOWN) {
         let ago_s = unix_ms().saturating_sub(failover.at_unix_ms) / 1_000;
-        let (shards, from, took_ms) = (failover.shards, failover.from.0, failover.took_ms);
+        let (shards, from, paused_ms) = (failover.shards, failover.from.0, failover.paused_ms);
         lines.push(format!(
-            "{ago_s} s ago: {shards} shards of server {from} failed over, {took_ms} ms after the claim"
+            "{ago_s} s ago: {shards} shards of server {from} failed over, and their players paused for {paused_ms} ms"
         ));
     }
     lines.join("\n")
+}
+
+fn lateness(server: &ServerStatus) -> Option<String> {
+    let punctuality = server.punctuality()?;
+    let (why, late_percent) =
+        (punctuality.breach()?.advice(), 100.0 * (1.0 - punctuality.on_time_share()));
+    Some(format!(
+        "Server {} answers {late_percent:.1}% of its inputs late: {why}.",
+        server.member.id.0
+    ))
 }
 
 fn undated(servers: &[ServerStatus]) -> Option<String> {
@@ -127,8 +138,9 @@ fn servers(status: &ClusterStatus) -> String {
         "ZONE",
         "ADMIN",
         "BUILD",
+        "ON TIME",
     ]));
-    for ServerStatus { member, loads, .. } in &status.servers {
+    for server @ ServerStatus { member, loads, .. } in &status.servers {
         let total = |part: fn(&Load) -> u32| loads.iter().map(|it| part(it) as usize).sum();
         let leaders = status.shards.iter().filter_map(|it| it.leader);
         let followers = status.shards.iter().flat_map(|it| &it.followers);
@@ -149,6 +161,9 @@ fn servers(status: &ClusterStatus) -> String {
             member.zone.clone(),
             member.admin.to_string(),
             status.builds.get(&member.id).cloned().unwrap_or_default(),
+            server
+                .punctuality()
+                .map_or("-".into(), |it| format!("{:.2}%", 100.0 * it.on_time_share())),
         ];
         table.add_row(numbers.iter().map(ToString::to_string).chain(words));
     }

@@ -11,10 +11,11 @@ use surefoot_wire::codec::{Reader, Writer};
 use super::trouble::Trouble;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
+use crate::punctuality::{LateCause, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 112;
+const MAX_TOLD_BYTES: usize = 121;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 
@@ -138,10 +139,16 @@ fn is_drift(old: &Load, new: &Load) -> bool {
         mean_sessions: 0,
         mean_busy_percent: 0,
         busy_percent: 0,
+        punctuality: Punctuality::default(),
         unsaved: u32::from(load.unsaved > 0 && load.condition == Condition::Draining),
         ..*load
     };
+    let late_parts = |load: &Load| load.punctuality.breach().map(|_| load.punctuality.late_parts);
+    let is_as_late =
+        late_parts(old).zip(late_parts(new)).is_none_or(|(old, new)| old.abs_diff(new) <= old / 2);
     rest(old) == rest(new)
+        && old.punctuality.breach() == new.punctuality.breach()
+        && is_as_late
         && old.sessions.abs_diff(new.sessions) <= old.sessions / SESSIONS_PRECISION
 }
 
@@ -211,6 +218,9 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
+    out.put_varint(load.punctuality.late_parts);
+    out.put_u8(load.punctuality.cause.map_or(0, |cause| 1 + cause as u8));
+    out.put_varint(load.takeover_pause_ms);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
@@ -236,10 +246,19 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         outvoted: reader.bool()?,
         followers: reader.u8()?,
         lacks_coordinator: reader.bool()?,
+        punctuality: read_punctuality(reader)?,
+        takeover_pause_ms: reader.varint()?,
         lacks_date,
         is_drained,
         is_patching,
         is_saving,
         has_slow_disk,
     })
+}
+
+fn read_punctuality(reader: &mut Reader) -> Result<Punctuality, Rejected> {
+    let late_parts = reader.varint()?;
+    let cause =
+        reader.u8()?.checked_sub(1).map(|it| LateCause::from_repr(it).ok_or(Rejected::Malformed));
+    Ok(Punctuality { late_parts, cause: cause.transpose()? })
 }

@@ -4,6 +4,7 @@ pub mod admission;
 pub mod controller;
 pub mod disk_watch;
 pub mod fitness;
+pub mod lateness;
 pub mod loss_watch;
 pub mod outlier;
 pub mod pressure;

@@ -105,6 +105,11 @@ impl ReplyBuffers {
         self.buffer_of(span).is_kept = true;
     }
 
+    /// How many packets have been made in this pass.
+    pub fn made(&self) -> u32 {
+        self.open.packets.end().count()
+    }
+
     /// Drops every buffer of which no span has been kept.
     pub fn end_pass(&mut self) {
         self.encrypt();

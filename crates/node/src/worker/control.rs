@@ -1,20 +1,25 @@
 //! The worker's slow loop: from what its passes measured to its health, its gossip and its moves.
 
+use std::time::Duration;
+
 use surefoot_game::Game;
+use surefoot_wire::Slot;
 
 use super::shards::Shards;
 use crate::context::Context;
 use crate::counters::{Count, Suspicion};
 use crate::gossip::{IdSet, Trouble};
 use crate::health::fitness::Fitness;
+use crate::health::lateness::{self, Circumstances};
 use crate::health::loss_watch;
 use crate::health::outlier::Cause;
 use crate::health::vitals::Census;
 use crate::map::Placement;
 use crate::placement;
+use crate::settings::Saved;
 use crate::status::{Condition, Load, StoreHealth};
 use crate::time::interval::Interval;
-use crate::tuning::{INTERVAL, TARGET_DELAY};
+use crate::tuning::{INTERVAL, LEVELS_PER_TICK, TARGET_DELAY};
 
 #[derive(Default)]
 pub(crate) struct Control {
@@ -241,6 +246,24 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let view = cx.gossip.view();
     let may_balance = (load.calm && view.is_calm()) || view.has_spare_worker();
     cx.budget.copies.end_interval(resident, is_quick, may_balance);
+    publish_lateness(cx, sessions, link_delay);
+}
+
+fn publish_lateness<G: Game>(cx: &mut Context<G>, sessions: u32, link_delay: Duration) {
+    let (now, vitals) = (cx.env.now, &mut cx.vitals);
+    // The slots of one round of levels are slowed in every way that any slot is.
+    let paces = (0..LEVELS_PER_TICK).map(|slot| vitals.reactions.send_every(Slot(slot.into())));
+    let circumstances = Circumstances {
+        sessions,
+        round_trip: cx.io.links.least_round_trip(now, INTERVAL),
+        link_delay,
+        trusts_echoes: cx.env.settings.followers > 1 && cx.env.settings.saved == Saved::Memory,
+        held_back: lateness::held_back(paces),
+        playing_share: vitals.reactions.playing_share,
+        is_short_of_network: vitals.reactions.blames_own_links,
+    };
+    vitals.load.punctuality = vitals.lateness.end_interval(now, circumstances, &mut cx.io.counters);
+    vitals.load.takeover_pause_ms = vitals.lateness.takeover_pause(now).as_millis() as u32;
 }
 
 #[cfg(test)]

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use surefoot_game::{Game, TICK, Time};
-use surefoot_wire::ShardId;
+use surefoot_wire::{ShardId, Slot};
 
 use super::Worker;
 use crate::context::Context;
 use crate::health::controller::Pass;
+use crate::health::lateness::PassFacts;
 use crate::health::vitals::Census;
 use crate::io::outbox::Outbox;
 use crate::settings::Saved;
@@ -54,6 +55,7 @@ impl<G: Game> Worker<G> {
         let steps = per_ms * gap.min(MOST_CATCH_UP).as_micros() as usize / 1_000;
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
+        note_lateness(cx, gap, pass);
         cx.replies.end_pass();
         if is_tick {
             self.shards.lull(cx);
@@ -147,6 +149,24 @@ impl<G: Game> Worker<G> {
         }
         renewal.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
     }
+}
+
+fn note_lateness<G: Game>(cx: &mut Context<G>, gap: Duration, pass: Pass) {
+    let now = cx.env.now;
+    let facts = PassFacts {
+        gap,
+        worked: pass.previous_took,
+        preempted: pass.preempted,
+        backlogged: pass.backlogged,
+        replies: cx.replies.made(),
+        skips_replies: !cx.vitals.reply_gap(Slot(0), 0).is_zero(),
+        isolation: cx.io.links.isolation(now),
+        disk_delay: match cx.env.settings.saved {
+            Saved::Disk => cx.io.disk.delay(now),
+            Saved::Memory => Duration::ZERO,
+        },
+    };
+    cx.vitals.lateness.end_pass(now, &facts, &cx.io.counters);
 }
 
 /// Moves the packets for carried players from the players' port to the links, unless this worker

@@ -2,7 +2,9 @@
 //! through. A relay's bundles are opened on the way in, and made on the way out, so the worker sees
 //! a relayed player as just another address.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 use surefoot_wire::bundle::map::{Answer, ClusterInfo, GROUPS, Query, digest};
@@ -18,6 +20,9 @@ const ROUTES_PER_QUERY: usize = 512;
 /// The most packets that the worker is given at once. It visits each shard once for each batch.
 const BATCH_PACKETS: usize = 1_024;
 
+/// A relay or a view server that has been silent for this long is taken to have been removed.
+pub const MISSED_FOR: Duration = Duration::from_secs(600);
+
 /// Takes all that arrives at the players' port, and all that leaves by it.
 pub struct PlayersPort {
     /// `None` while there is no relay secret.
@@ -26,6 +31,8 @@ pub struct PlayersPort {
     answers: Datagrams<SocketAddr>,
     entropy: Entropy,
     bundles_opened: u64,
+    /// When each machine with a relay last asked for the map, which every relay does all the time.
+    relays: BTreeMap<IpAddr, Time>,
 }
 
 impl PlayersPort {
@@ -33,8 +40,13 @@ impl PlayersPort {
     /// the operating system.
     pub fn new(keys: Option<Keyring>, random_seed: [u8; 32]) -> PlayersPort {
         let entropy = Entropy::new(random_seed);
-        let mut port =
-            PlayersPort { ends: None, answers: Datagrams::default(), entropy, bundles_opened: 0 };
+        let mut port = PlayersPort {
+            ends: None,
+            answers: Datagrams::default(),
+            entropy,
+            bundles_opened: 0,
+            relays: BTreeMap::new(),
+        };
         port.set_keys(keys);
         port
     }
@@ -90,7 +102,7 @@ impl PlayersPort {
                         }
                     }
                     if let Some(query) = query {
-                        self.answer(worker, socket, &Query::read(query)?);
+                        self.answer(worker, (now, socket), &Query::read(query)?);
                     }
                     Ok(())
                 }),
@@ -150,11 +162,19 @@ impl PlayersPort {
         Ok(contents)
     }
 
-    fn answer<G: Game>(&mut self, worker: &Worker<G>, to: SocketAddr, query: &Query) {
+    fn answer<G: Game>(
+        &mut self,
+        worker: &Worker<G>,
+        (now, to): (Time, SocketAddr),
+        query: &Query,
+    ) {
         let (cluster, relay) = (worker.cluster(), SocketAddr::new(to.ip(), 0));
         let cluster_info = ClusterInfo { cluster: cluster.id, shards: cluster.shards, relay };
         let mut routes = Vec::new();
         if query.cluster_info == Some(cluster_info) {
+            if self.relays.insert(to.ip(), now).is_none() {
+                self.relays.retain(|_, at| now - *at < MISSED_FOR);
+            }
             let ours = digest(worker.versions().map(|version| version.0));
             for group in (0..GROUPS).filter(|&group| ours[group] > query.digest[group]) {
                 if routes.len() < ROUTES_PER_QUERY {
@@ -196,6 +216,12 @@ impl PlayersPort {
             bundler.flush(now, &mut send);
         }
         self.answers.clear();
+    }
+
+    /// For how long each machine with a relay has not asked this worker anything.
+    pub fn relay_silences(&self, now: Time) -> Vec<(IpAddr, Duration)> {
+        let silences = self.relays.iter().map(|(relay, at)| (*relay, now - *at));
+        silences.filter(|(_, silence)| *silence < MISSED_FOR).collect()
     }
 
     /// When [`PlayersPort::send`] must next be called, if a bundle is waiting.

@@ -61,6 +61,7 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
         Vec::from_iter(hub.views.figures.lock().lists(hub.views.now()).map(|it| it.figures.len()));
     scrape.add("figure_sources", "Sources whose lists this server holds.", &[], lists.len() as f64);
     scrape.add("figures", "Figures in those lists.", &[], lists.iter().sum::<usize>() as f64);
+    scrape.add_silences(hub, &reports);
     for (index, report) in reports.iter().enumerate() {
         scrape.worker = Some(index.to_string());
         scrape.add_logic(report);
@@ -88,6 +89,21 @@ impl Scrape {
         TextEncoder.encode_to_string(&Vec::from_iter(self.families.into_values()))
     }
 
+    fn add_silences(&mut self, hub: &Hub, reports: &[Report]) {
+        let mut relays = BTreeMap::new();
+        for &(relay, silence) in reports.iter().flat_map(|it| &it.relays) {
+            relays.entry(relay).and_modify(|least| *least = silence.min(*least)).or_insert(silence);
+        }
+        for (relay, silence) in relays {
+            let (help, relay) = ("Since a relay at this address last called.", relay.to_string());
+            self.add("relay_silence_seconds", help, &[("address", &relay)], silence.as_secs_f64());
+        }
+        for (view, silence) in hub.views.silences() {
+            let (help, view) = ("Since this view server last asked for a frame.", view.to_string());
+            self.add("view_silence_seconds", help, &[("address", &view)], silence.as_secs_f64());
+        }
+    }
+
     fn add_logic(&mut self, Report { counters, load, .. }: &Report) {
         for (count, &total) in &counters.counts {
             let name: &str = count.into();
@@ -111,6 +127,12 @@ impl Scrape {
         for (cause, &total) in &counters.refusals {
             let help = "Logins refused as full.";
             self.add("refusals_total", help, &[("cause", cause.into())], total as f64);
+        }
+        let due = counters.due_inputs as f64;
+        self.add("due_inputs_total", "Inputs whose 20 ms have run out.", &[], due);
+        for (cause, &total) in &counters.late_inputs {
+            let help = "Inputs not answered within 20 ms of reaching this machine.";
+            self.add("late_inputs_total", help, &[("cause", cause.into())], total as f64);
         }
         let help = "From reading an input until its reply was saved and could be sent.";
         self.series("reply_hold_seconds", help, MetricType::HISTOGRAM, &[], |metric| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use surefoot_coordinator::Record;
 use surefoot_node::map::{Incarnation, Peer, Placement, ReplicaSet, ServerId};
-use surefoot_node::status::{Condition, ServerStatus};
+use surefoot_node::status::{Condition, Load, ServerStatus};
 use surefoot_wire::ShardId;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -50,7 +50,7 @@ impl History {
         let (old, _) = before.filter(|(old, _)| old.leader != leader)?;
         // A replica set of which nobody is left was restarted, with the whole cluster.
         let remains = |it: Peer| self.incarnations.get(&it.worker.server) == Some(&it.incarnation);
-        let moved = Move { from: old.leader, claimed_unix_ms, done_unix_ms: now };
+        let moved = Move { from: old.leader, to: leader, claimed_unix_ms, done_unix_ms: now };
         old.members().any(remains).then_some(moved)
     }
 }
@@ -81,7 +81,9 @@ async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
         let verdict = |moved: &Move| failed(news(&before, moved.from), news(&servers, moved.from));
         for moved in moves.extract_if(.., |moved| verdict(moved).is_some()) {
             if verdict(&moved) == Some(true) {
-                hub.failovers.add(moved);
+                let pause = load_of(&servers, moved.to).map_or(0, |(it, _)| it.takeover_pause_ms);
+                let took_ms = moved.done_unix_ms.saturating_sub(moved.claimed_unix_ms);
+                hub.failovers.add(moved, took_ms.max(pause.into()));
             }
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -106,11 +108,14 @@ fn failed((_, before): News, (condition, round): News) -> Option<bool> {
 }
 
 fn news(servers: &[ServerStatus], leader: Peer) -> News {
+    load_of(servers, leader).map_or((Condition::Down, 0), |(load, round)| (load.condition, round))
+}
+
+fn load_of(servers: &[ServerStatus], leader: Peer) -> Option<(&Load, u64)> {
     let index = usize::from(leader.worker.index);
     let server = servers.iter().find(|it| it.member.id == leader.worker.server);
     let server = server.filter(|it| it.member.incarnation == leader.incarnation);
-    let news = server.and_then(|it| Some((it.loads.get(index)?.condition, *it.rounds.get(index)?)));
-    news.unwrap_or((Condition::Down, 0))
+    server.and_then(|it| Some((it.loads.get(index)?, *it.rounds.get(index)?)))
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ pub struct Failovers(Mutex<VecDeque<Failover>>);
 /// A shard that has changed leaders.
 pub struct Move {
     pub from: Peer,
+    pub to: Peer,
     pub claimed_unix_ms: u64,
     pub done_unix_ms: u64,
 }
@@ -26,7 +27,8 @@ impl Failovers {
         self.0.lock().iter().cloned().collect()
     }
 
-    pub fn add(&self, Move { from, claimed_unix_ms, done_unix_ms }: Move) {
+    /// The shard's players were without a leader for `paused_ms`.
+    pub fn add(&self, Move { from, claimed_unix_ms, done_unix_ms, .. }: Move, paused_ms: u64) {
         let (from, mut recent) = (from.worker.server, self.0.lock());
         let ongoing = recent.iter_mut().rfind(|it| {
             it.from == from && claimed_unix_ms < it.at_unix_ms + it.took_ms + SAME_FAILOVER_MS
@@ -36,6 +38,7 @@ impl Failovers {
             failover.shards += 1;
             failover.at_unix_ms = failover.at_unix_ms.min(claimed_unix_ms);
             failover.took_ms = ended_unix_ms - failover.at_unix_ms;
+            failover.paused_ms = failover.paused_ms.max(paused_ms);
             return;
         }
         tracing::warn!(from = from.0, "a server's shards are failing over");
@@ -43,6 +46,12 @@ impl Failovers {
             recent.pop_front();
         }
         let took_ms = done_unix_ms.saturating_sub(claimed_unix_ms);
-        recent.push_back(Failover { at_unix_ms: claimed_unix_ms, from, shards: 1, took_ms });
+        recent.push_back(Failover {
+            at_unix_ms: claimed_unix_ms,
+            from,
+            shards: 1,
+            took_ms,
+            paused_ms,
+        });
     }
 }

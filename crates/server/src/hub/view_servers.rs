@@ -1,9 +1,11 @@
 //! The view servers that one server is feeding, and the figures that it has for them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{SessionId, Time};
+use surefoot_node::players_port::MISSED_FOR;
 use surefoot_view::{Dealer, Revision, Sources, ViewServer};
 use surefoot_wire::view::Range;
 use tokio::time::Instant;
@@ -21,6 +23,8 @@ const MOST_BARRED: usize = 4_096;
 
 pub struct ViewServers {
     asked_at: parking_lot::Mutex<BTreeMap<ViewServer, Instant>>,
+    /// The same by address, and kept for longer.
+    heard_at: parking_lot::Mutex<BTreeMap<SocketAddr, Instant>>,
     barred_at: parking_lot::Mutex<BTreeMap<SessionId, Instant>>,
     /// The last round's frames that are yet to be taken, each with when it was made. Whoever holds
     /// the lock may make the next round.
@@ -36,6 +40,7 @@ impl ViewServers {
     pub fn new(view_range_mm: u32) -> ViewServers {
         ViewServers {
             asked_at: Default::default(),
+            heard_at: Default::default(),
             barred_at: Default::default(),
             frames: Default::default(),
             dealer: Dealer::new(Range::new(view_range_mm)).into(),
@@ -71,7 +76,18 @@ impl ViewServers {
             }
         }
         asked_at.insert(from, Instant::now());
+        let mut heard_at = self.heard_at.lock();
+        if heard_at.insert(from.players, Instant::now()).is_none() && heard_at.len() > 2 * MOST {
+            heard_at.retain(|_, at| at.elapsed() < DEAD_AFTER);
+        }
         true
+    }
+
+    /// For how long each view server has asked for no frame, by the address at which players reach it.
+    pub fn silences(&self) -> Vec<(SocketAddr, Duration)> {
+        let mut heard_at = self.heard_at.lock();
+        heard_at.retain(|_, at| at.elapsed() < MISSED_FOR);
+        heard_at.iter().map(|(address, at)| (*address, at.elapsed())).collect()
     }
 
     /// Notes players who would end each view server that was told of them.

@@ -7,6 +7,7 @@ use surefoot_wire::lanes::Unencrypted;
 
 use crate::admin::{RequestId, Response};
 use crate::counters::Durations;
+use crate::health::lateness::Lateness;
 use crate::io::outbox::{CommandList, Outbox, PlayerAddress};
 use crate::io::reply_buffers::{ReplyBuffers, Span};
 use crate::lease::Lease;
@@ -106,13 +107,14 @@ impl PendingReplies {
         (now, buffers): (Time, &mut ReplyBuffers),
         committed: LogOffset,
         lease: Lease,
-        holds: &mut Durations,
+        (holds, lateness): (&mut Durations, &mut Lateness),
         out: &mut Outbox,
     ) {
         self.close_group();
         while let Some(group) = self.closed.pop_front_if(|group| group.until <= committed) {
             assert!(group.until <= committed, "no reply reveals what is not committed");
             holds.record_many(now - group.made_at, group.packets.len());
+            lateness.release(now, group.made_at, group.packets.len());
             buffers.send(&group.packets, &mut out.to_players);
         }
         self.closed.iter().for_each(|group| buffers.keep(&group.packets));

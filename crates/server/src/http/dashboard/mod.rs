@@ -13,6 +13,8 @@ use futures::future::join_all;
 use serde::Serialize;
 use surefoot_node::counters::Durations;
 use surefoot_node::map::ServerId;
+use surefoot_node::punctuality::LateCause;
+use surefoot_node::status::ServerStatus;
 
 use super::caller::Shared;
 use super::cluster;
@@ -39,7 +41,16 @@ pub struct Figures {
     status: ClusterStatus,
     /// Of the servers that answered.
     totals: BTreeMap<ServerId, Totals>,
+    /// Of the servers that have players.
+    punctuality: BTreeMap<ServerId, Judged>,
     bounds_us: &'static [u64],
+}
+
+#[derive(Serialize)]
+struct Judged {
+    on_time_share: f64,
+    /// The cause and what it means, if more inputs are late than is promised.
+    breach: Option<(LateCause, &'static str)>,
 }
 
 /// One server's counters, over all its workers. The page makes rates of them.
@@ -51,6 +62,9 @@ struct Totals {
     cpu_s: f64,
     /// How many replies were held for no longer than each bound, and then how many in all.
     held: Vec<f64>,
+    /// For how many seconds it has not heard each relay and each view server, by address.
+    relays: BTreeMap<String, f64>,
+    views: BTreeMap<String, f64>,
 }
 
 pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
@@ -64,7 +78,13 @@ pub async fn figures(State(hub): Shared) -> Answer<Json<Figures>> {
     let Json(status) = cluster::status(State(hub.clone()), Default::default()).await?;
     let scrapes = join_all(status.servers.iter().map(|it| scrape(&hub, it.member.id))).await;
     let totals = scrapes.into_iter().flatten().collect();
-    Ok(Json(Figures { status, totals, bounds_us: &Durations::BOUNDS_US }))
+    let judge = |server: &ServerStatus| {
+        let punctuality = server.punctuality()?;
+        let breach = punctuality.breach().map(|cause| (cause, cause.advice()));
+        Some((server.member.id, Judged { on_time_share: punctuality.on_time_share(), breach }))
+    };
+    let punctuality = status.servers.iter().filter_map(judge).collect();
+    Ok(Json(Figures { status, totals, punctuality, bounds_us: &Durations::BOUNDS_US }))
 }
 
 async fn scrape(hub: &Hub, server: ServerId) -> Option<(ServerId, Totals)> {
@@ -76,5 +96,10 @@ async fn scrape(hub: &Hub, server: ServerId) -> Option<(ServerId, Totals)> {
     let held = held.map(|le| metrics.sum("surefoot_reply_hold_seconds_bucket", &[("le", &le)]));
     let [inputs, fillers, dropped, cpu_s] =
         ["inputs", "fillers", "dropped", "worker_cpu_seconds"].map(total);
-    Some((server, Totals { inputs, fillers, dropped, cpu_s, held: held.collect() }))
+    let [relays, views] =
+        ["surefoot_relay_silence_seconds", "surefoot_view_silence_seconds"].map(|name| {
+            let series = metrics.series(name);
+            series.filter_map(|(labels, it)| Some((labels.split('"').nth(1)?.into(), it))).collect()
+        });
+    Some((server, Totals { inputs, fillers, dropped, cpu_s, held: held.collect(), relays, views }))
 }

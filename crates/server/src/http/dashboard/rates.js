@@ -1,5 +1,8 @@
 // Turns two readings of the counters into rates and percentiles, for each server and in all.
 
+/** Relays and view servers call many times a second, so one that no server has heard for this long is gone. */
+const SILENT_AFTER_S = 2;
+
 const sum = (list, of) => list.reduce((total, it) => total + (of(it) ?? 0), 0);
 
 /** In milliseconds, by a straight line within its bucket, as Prometheus does it. */
@@ -29,6 +32,7 @@ function serverRates(server, before, now) {
   const live = server.loads.filter((load) => load.condition !== 'down');
   const row = {
     ...server,
+    ...now.punctuality[server.id],
     condition: server.loads.find((load) => load.condition !== 'fit')?.condition ?? 'fit',
     sessions: sessions(server, shards),
     session_limit: sum(live, (load) => load.session_limit),
@@ -43,12 +47,26 @@ function serverRates(server, before, now) {
   return { ...row, inputs, fillers, dropped, cores, held, ...holds(held, now.bounds_us) };
 }
 
+/** Each of `kind`, by the server that has heard it last. */
+function edges(role, kind, totals) {
+  const silences = new Map();
+  for (const [address, silence] of Object.values(totals).flatMap((it) => Object.entries(it[kind]))) {
+    silences.set(address, Math.min(silence, silences.get(address) ?? Infinity));
+  }
+  return [...silences].sort().map(([address, silence]) => ({ role, address, silence, isSilent: silence > SILENT_AFTER_S }));
+}
+
 export function rates(before, now) {
   const servers = now.status.servers.map((server) => serverRates(server, before, now));
   const total = (name) => (servers.some((it) => name in it) ? sum(servers, (it) => it[name]) : undefined);
   const held = [...now.bounds_us, Infinity].map((_, index) => sum(servers, (it) => it.held?.[index]));
+  const judged = servers.filter((it) => 'on_time_share' in it);
+  const players = sum(judged, (it) => it.sessions);
   return {
     servers,
+    edges: [...edges('Relay', 'relays', now.totals), ...edges('View server', 'views', now.totals)],
+    onTime: players ? sum(judged, (it) => it.on_time_share * it.sessions) / players : undefined,
+    late: judged.filter((it) => it.breach).sort((a, b) => a.on_time_share - b.on_time_share),
     ...Object.fromEntries(['sessions', 'session_limit', 'inputs', 'cores'].map((name) => [name, total(name)])),
     ...holds(held, now.bounds_us),
     fit: servers.filter((it) => it.condition === 'fit').length,

@@ -14,6 +14,7 @@ function make(tag, properties, ...children) {
 const number = (value, digits = 0) =>
   value?.toLocaleString('en', { minimumFractionDigits: digits, maximumFractionDigits: digits }) ?? '–';
 const ms = (value) => (value === undefined ? '–' : `${number(value, value < 10 ? 1 : 0)} ms`);
+const percent = (share) => (share === undefined ? '–' : `${number(share * 100, 2)}%`);
 const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? '' : 's'}`;
 const toned = (className, text) => make('span', { className }, text);
 const row = (...cells) => make('tr', {}, ...cells.map((cell) => make('td', {}, ...[cell].flat())));
@@ -45,6 +46,7 @@ function showTiles(status, history) {
   const tiles = [
     ['sessions', 'Sessions', number(now.sessions), `of ${number(now.session_limit)} at most`, 'info'],
     ['inputs', 'Inputs a second', number(now.inputs), `on ${number(now.cores, 2)} cores`, 'info'],
+    ['onTime', 'Inputs on time', percent(now.onTime), `${plural(now.late.length, 'server')} under 99%`, now.late.length ? 'warn' : 'good'],
     ['p99', 'Reply hold, p99', ms(now.p99), `median ${ms(now.p50)}`, now.p99 > SLOW_MS ? 'warn' : 'info'],
     ['fit', 'Servers fit', number(now.fit), `of ${now.servers.length}`, now.fit < now.servers.length ? 'warn' : 'good'],
     ['exposed', 'Shards not protected', number(now.exposed), `of ${number(status.shards.length)}`, now.exposed ? 'warn' : 'good'],
@@ -63,6 +65,7 @@ function serverRow(it) {
     [make('b', {}, `${it.id}`), make('small', {}, `${it.admin} · ${plural(it.loads.length, 'worker')}`)],
     it.zone || '–',
     toned(tone, `● ${it.condition.replaceAll('_', ' ')}`),
+    it.breach ? toned('warn', `${percent(it.on_time_share)} · ${it.breach[0]}`) : percent(it.on_time_share),
     number(it.shards.length),
     number(it.sessions),
     gauge(it.sessions / it.session_limit),
@@ -93,7 +96,12 @@ function showShards(status, servers) {
   Object.assign($('store'), { textContent, hidden: !advice });
 }
 
-function verdict(status, { fit, servers }) {
+function lateness([worst, ...others]) {
+  const rest = others.length ? `. So ${others.length === 1 ? 'is 1 other' : `are ${others.length} others`}` : '';
+  return `server ${worst.id} is late for ${number(100 * (1 - worst.on_time_share), 1)}% of its inputs: ${worst.breach[1]}${rest}`;
+}
+
+function verdict(status, { fit, servers, late, edges }) {
   const count = (health) => status.shards.filter((shard) => shard.health.is === health).length;
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
@@ -101,6 +109,10 @@ function verdict(status, { fit, servers }) {
   if (status.store.facts_trouble) return ["The world's facts are in doubt: see `surefoot status`", 'bad'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
   if (count('moving')) return [`${plural(count('moving'), 'shard')} not served at the moment`, 'info'];
+  const silent = edges.find((it) => it.isSilent);
+  const but = (trouble) => [`Every shard would survive a crash, but ${trouble}`, 'warn'];
+  if (late.length) return but(lateness(late));
+  if (silent) return but(`${silent.role.toLowerCase()} ${silent.address} has been silent for ${number(silent.silence)} s`);
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
   return ['Every shard would survive a crash', 'good'];
 }
@@ -119,6 +131,9 @@ export function show(status, history, failovers) {
   showTiles(status, history);
   $('servers').replaceChildren(...now.servers.map(serverRow));
   showShards(status, now.servers);
-  const failover = (it) => row(new Date(it.at_unix_ms).toLocaleString(), `server ${it.from}`, number(it.shards), `${number(it.took_ms)} ms`);
+  const edge = (it) => row(it.role, it.address, it.isSilent ? toned('bad', `● silent for ${number(it.silence)} s`) : toned('good', '● up'));
+  $('edges').replaceChildren(...now.edges.map(edge));
+  $('edge').hidden = !now.edges.length;
+  const failover = (it) => row(new Date(it.at_unix_ms).toLocaleString(), `server ${it.from}`, number(it.shards), `${number(it.paused_ms)} ms`);
   $('failovers').replaceChildren(...(failovers.length ? failovers.map(failover) : [row('None seen', '', '', '')]));
 }
