@@ -16,7 +16,7 @@ The fix of [`nested-prefix`](nested-prefix.md) knew another cluster's keys by a 
 
 A record can now be written only under a `Key`, and only the list of kinds makes one (`coordinator/src/keys.rs`). So a kind that is missing from the list does not compile.
 
-The other cluster may run a later release, with kinds that this one has never heard of. Any key with a second slash therefore counts as another cluster's. Our first version of that rule forgot `floors/2/0`, which an earlier release wrote, and `spent_keys_are_deleted_and_that_is_no_loss` caught it.
+The other cluster may run a later release, with kinds that this one has never heard of. Any key with a second slash therefore counts as another cluster's, unless it begins with one of our kinds. Our first two versions of that rule forgot `floors/2/0` and `writes/0/0`, which earlier releases wrote. `spent_keys_are_deleted_and_that_is_no_loss` caught the one, and the stored sample of `f130a716` the other.
 
 ## What is left
 

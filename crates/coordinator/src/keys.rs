@@ -73,11 +73,12 @@ impl Deref for Key {
 }
 
 /// Whether `key` is a cluster's key with something before it. The other cluster may run a later release
-/// with more kinds, so a second slash is enough. Of ours, only an earlier release's `floors/1/0` has one.
+/// with more kinds, so a second slash is enough, unless the key begins with one of our kinds. Earlier
+/// releases wrote such keys as `writes/1/0`.
 pub(crate) fn is_nested(key: &str) -> bool {
     let extends = |text: &str, own: &str| text.len() > own.len() && text.ends_with(own);
     let is_foreign = |kind: &str| {
-        kind.split_once('/').is_some_and(|(first, _)| first != FLOORS.0)
+        kind.split_once('/').is_some_and(|(first, _)| KINDS.iter().all(|own| first != own.0))
             || KINDS.iter().any(|own| extends(kind, own.0))
     };
     SINGLES.iter().any(|own| extends(key, own.0))
@@ -97,6 +98,7 @@ mod tests {
                 assert!(is_nested(&format!("{prefix}{}", key.0)), "{prefix}{}", key.0);
             }
         }
-        assert!(is_nested("staging/of-a-later-release/1"));
+        assert!(is_nested("staging/of-a-later-release/1") && is_nested("staging/writes/1/0"));
+        assert!(!is_nested("writes/1/0") && !is_nested("floors/1/0"));
     }
 }
