@@ -99,6 +99,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Many machines](decisions/fleet.md) | What a fleet showed, and what is untested | Partly superseded by [fleet-command](decisions/fleet-command.md) |
 | [One command for a fleet](decisions/fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers | Partly superseded by [heirs](decisions/heirs.md) |
 | [A full server](decisions/a-full-server.md) | Why 50,000 on one server collapsed: an unbounded pass, the kernel's lock on mappings, and a queue dropped too soon | Current |
+| [Where the time goes](decisions/where-the-time-goes.md) | The trace, and what it showed of 200,000 players on a fleet | Current |
 | [A fleet's 20 ms](decisions/fleet-profile.md) | Where the time goes on many machines, and why direct play did not scale | Current |
 
 | Checking | About | Status |

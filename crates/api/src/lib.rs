@@ -15,6 +15,7 @@ mod rewind;
 mod secrets;
 mod status;
 mod store;
+mod trace;
 mod world;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,7 @@ pub use self::status::{
     health_name,
 };
 pub use self::store::{StoreLoss, StoreStatus};
+pub use self::trace::{Trace, TraceQuery, TracedInput};
 pub use self::world::{
     BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Event, Events, EventsImport, EventsRequest,
     Fact, FactChanges, FactCondition, FactRequest, FactsAfter, Gap, Now, UnreadEvents,

@@ -27,6 +27,11 @@ pub trait Endpoint: Send {
     /// for its sender. Call it only if that datagram proves who sent it.
     fn answer_from(&mut self, from: IpAddr, peer: SocketAddr);
 
+    /// Fills in [`Datagram::arrived`](crate::Datagram::arrived) from now on, if it can. Only a socket can.
+    fn report_arrivals(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
     /// Hands everything queued to the kernel.
     fn flush(&mut self);
 

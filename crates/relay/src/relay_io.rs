@@ -7,7 +7,8 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use surefoot_game::Time;
-use surefoot_net::{Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint};
+use surefoot_net::thread::BootInstant;
+use surefoot_net::{Datagram, Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint};
 use surefoot_wire::bundle::{LEAST_RUN_BYTES, MAX_BUNDLE_BYTES};
 
 use crate::{Relay, Setup};
@@ -55,13 +56,18 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
     }
 
     /// Reads a batch of bundles, and hands each packet in them to `to_player`, after the relay's own refusals.
+    /// With it goes [`Datagram::arrived`].
     /// Returns how many bundles, or runs of them, there were: after [`surefoot_net::BATCH`], more may be waiting.
     #[inline]
-    pub fn receive(&mut self, now: Time, mut to_player: impl FnMut(P, &mut [u8])) -> usize {
-        self.relay.send_refusals(&mut to_player);
+    pub fn receive(
+        &mut self,
+        now: Time,
+        mut to_player: impl FnMut(P, &mut [u8], Option<BootInstant>),
+    ) -> usize {
+        self.relay.send_refusals(&mut |to, packet: &mut [u8]| to_player(to, packet, None));
         self.servers.receive(&mut self.inbox);
-        for bundle in self.inbox.iter_mut() {
-            self.relay.handle_server(now, bundle.from, bundle.bytes, &mut to_player);
+        for Datagram { from, bytes, arrived, .. } in self.inbox.iter_mut() {
+            self.relay.handle_server(now, from, bytes, |to, packet| to_player(to, packet, arrived));
         }
         self.inbox.used()
     }

@@ -18,6 +18,7 @@ pub mod rank;
 pub mod settings;
 pub mod status;
 pub mod store;
+pub mod trace;
 
 pub use memory_disk::MemoryDisk;
 pub use memory_store::MemoryStore;

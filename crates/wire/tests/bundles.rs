@@ -140,3 +140,13 @@ fn a_lane_sends_at_most_once_in_each_wait_and_sparse_traffic_at_once() {
     }
     assert_eq!(sent_at_us, [1_000, 2_000, 3_000, 7_700]);
 }
+
+#[test]
+fn a_packet_is_held_until_its_bundle_is_full_or_due() {
+    let (mut bundler, send) = (bundler(Shape::default()), &mut |_, _: &[u8]| {});
+    let packets = [vec![1; 1_000], vec![2; 1_000], vec![3; 30]];
+    packets.iter().for_each(|it| _ = bundler.push(TO, ConnectionId::new(1), it, send));
+    assert_eq!(packets.each_ref().map(|it| bundler.holds(TO, it)), [false, true, true]);
+    bundler.flush(Duration::from_secs(1).into(), send);
+    assert_eq!(packets.each_ref().map(|it| bundler.holds(TO, it)), [false; 3]);
+}

@@ -63,11 +63,16 @@ fn a_plan_plays_its_runs_in_turn_with_their_faults_and_floors() {
         assert!(run["moves"].as_object().unwrap().values().any(|count| count.as_u64() > Some(0)));
         assert!(run["fleet"]["machines"][5]["busy_cores"].is_number());
         assert_eq!(run["fleet"]["lateness"].as_object().unwrap().len(), 3);
+        assert!(run["stages_ms"]["follower"]["p50"].as_f64() > Some(0.0));
+        assert!(run["punctual_input_share"].is_number());
         assert!(!run["warnings"].to_string().contains("freeze"));
     }
     let (run, floor) = (&report["runs"][0], &report["runs"][0]["floor"]);
     assert_eq!(floor["down_bytes"], run["bytes_per_input"]["down"]);
     assert!(floor["worst_server_on_time_share"].as_f64() > Some(0.0));
+    assert!(floor["latency_ms"]["p50"].as_f64() > Some(0.0));
+    let traces = std::fs::read_to_string(bench.path("out0/bundled-traces.csv")).unwrap();
+    assert_eq!(traces.lines().skip(1).count(), run["sample"]["inputs"]);
     assert_eq!(std::fs::read_dir(bench.path("data1")).unwrap().count(), 0);
 }
 

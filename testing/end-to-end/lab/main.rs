@@ -2,6 +2,7 @@
 //!
 //! These tests assert safety and the 2 s limit. The 20 ms belongs to benchmarks on quiet cores.
 
+mod bad_machines;
 mod commands;
 mod crashes;
 mod fleet;
@@ -14,5 +15,6 @@ mod players;
 mod poison;
 mod relays;
 mod store;
+mod trace;
 mod views;
 mod xdp;

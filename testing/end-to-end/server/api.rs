@@ -129,6 +129,8 @@ fn bad_requests_get_a_reason_and_only_health_is_open() {
         (commands, &*good, Some(r#"{"key": "k", "command": {"fly": {}}}"#), 400, "teleport"),
         ("/v1/shards/32/players", &*good, None, 404, "32 shards"),
         ("/v1/servers/9/drain", &*good, Some(""), 404, "no server 9"),
+        ("/v1/trace", "", None, 401, "admin token"),
+        ("/v1/trace?one_in=100", &*good, None, 400, "multiple of 1024"),
         ("/v1/feed?hz=0", &*good, None, 400, "hz"),
         ("/v1/feed?min_mm=1,2", &*good, None, 400, "x,y,z"),
     ] {

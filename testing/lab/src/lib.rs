@@ -16,6 +16,8 @@ mod load;
 mod patch;
 mod rig;
 mod search;
+mod stalls;
+mod trace;
 mod trial;
 mod unseen;
 mod wait;

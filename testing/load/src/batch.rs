@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use surefoot_game::Time;
 use surefoot_wire::codec::put_in_pieces;
 use surefoot_wire::lanes::Unencrypted;
 
-use crate::DeviceAddress;
+use crate::{DeviceAddress, NEVER};
 
 /// Datagrams between devices and endpoints, all in one direction.
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct Batch {
     pub(crate) datagrams: Vec<(DeviceAddress, SocketAddr, Range<usize>)>,
     pub(crate) bytes: Vec<u8>,
     pub(crate) unencrypted: Unencrypted,
+    /// When each of the first so many reached the socket.
+    pub(crate) reached_socket: Vec<Time>,
 }
 
 impl Batch {
@@ -41,7 +44,15 @@ impl Batch {
         put_in_pieces::<16>(&mut self.bytes, packet);
     }
 
+    /// Says when the datagram that has just been added reached the socket.
+    #[inline]
+    pub fn date_last(&mut self, reached_socket: Time) {
+        self.reached_socket.resize(self.datagrams.len() - 1, NEVER);
+        self.reached_socket.push(reached_socket);
+    }
+
     pub(crate) fn clear(&mut self) {
+        self.reached_socket.clear();
         self.datagrams.clear();
         self.bytes.clear();
     }

@@ -17,6 +17,7 @@ pub mod scenario;
 mod stage;
 mod stranger;
 mod tally;
+mod tracer;
 pub mod views;
 mod wheel;
 
@@ -26,6 +27,6 @@ pub use offline::OfflinePlayers;
 pub use player::LeanShare;
 pub use report::{Replay, Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};
-pub use tally::Tally;
+pub use tally::{Spread, Tally};
 
 const NEVER: surefoot_game::Time = surefoot_game::Time(u64::MAX);

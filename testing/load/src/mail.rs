@@ -23,7 +23,10 @@ const FREE_LETTERS_AHEAD: usize = 8;
 #[repr(align(64))]
 pub(crate) struct Letter {
     pub arrived: Time,
-    pub to: DeviceAddress,
+    /// For how long it had waited in the socket's queue by then.
+    pub queued_us: u32,
+    /// Of the address that it was sent to. The mailbox says whose that is.
+    pub generation: u8,
     pub from: SocketAddr,
     pub packet: SmallVec<[u8; INLINE_BYTES]>,
 }
@@ -60,13 +63,20 @@ impl Mail {
 
     /// Returns false if the packet cannot wait.
     #[inline]
-    pub fn post(&mut self, now: Time, to: DeviceAddress, from: SocketAddr, packet: &[u8]) -> bool {
+    pub fn post(
+        &mut self,
+        (arrived, queued_us): (Time, u32),
+        to: DeviceAddress,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> bool {
         let has_room = |it: &&mut Mailbox| it.is_open && usize::from(it.count) < LETTERS_PER_BOX;
         let Some(mailbox) = self.boxes.get_mut(to.user as usize).filter(has_room) else {
             return false;
         };
         let index = self.free.pop().unwrap_or_else(|| {
-            self.letters.push(Letter { arrived: now, to, from, packet: SmallVec::new() });
+            let packet = SmallVec::new();
+            self.letters.push(Letter { arrived, queued_us, generation: 0, from, packet });
             self.letters.len() as u32 - 1
         });
         if let Some(&soon) = self.free.iter().nth_back(FREE_LETTERS_AHEAD) {
@@ -75,7 +85,8 @@ impl Mail {
         mailbox.waiting[usize::from(mailbox.count)] = index;
         mailbox.count += 1;
         let letter = &mut self.letters[index as usize];
-        (letter.arrived, letter.to, letter.from) = (now, to, from);
+        (letter.arrived, letter.queued_us) = (arrived, queued_us);
+        (letter.generation, letter.from) = (to.generation, from);
         if packet.len() <= INLINE_BYTES {
             letter.packet = SmallVec::from_buf_and_len([0; INLINE_BYTES], packet.len());
             copy_in_pieces::<16>(packet, &mut letter.packet);

@@ -13,6 +13,7 @@ use surefoot_node::map::ServerId;
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::stranger::Wiretap;
+use crate::tracer::Tracer;
 use crate::views::Ledger;
 use crate::{DeviceAddress, OfflinePlayers, Scenario, Tally};
 
@@ -64,9 +65,16 @@ pub(crate) struct Books {
     pub strikes: Vec<Strike>,
     /// In order of time. None overlaps another.
     pub store_outages: Vec<StoreOutage>,
+    pub tracer: Tracer,
 }
 
 impl Books {
+    pub fn new(scenario: &Scenario) -> Books {
+        let (strikes, store_outages, tracer) = Default::default();
+        let (tally, measure_from) = (Tally::new(scenario), scenario.measure_from().into());
+        Books { tally, measure_from, strikes, store_outages, tracer }
+    }
+
     /// The throttles that something lasting from `from` to `to` is put down to.
     #[inline]
     pub fn throttles(&self, from: Time, to: Time) -> impl Iterator<Item = &Strike> {
@@ -95,6 +103,8 @@ pub(crate) struct Strike {
     pub may_stall: bool,
     /// A throttle can slow anyone, through a follower too, so nobody is healthy before `until`.
     pub is_throttle: bool,
+    /// It only [degrades](crate::scenario::Action::degrades) its servers, so their players stay healthy.
+    pub degrades: bool,
     /// It gives every server less than it needs, so the fleet has no room for another player.
     pub leaves_no_room: bool,
     pub servers: Vec<ServerId>,

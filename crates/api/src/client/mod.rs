@@ -194,6 +194,11 @@ impl AdminClient {
         Ok(Metrics(self.send(Method::GET, "/metrics", |it| it.timeout(QUICK))?.text()?))
     }
 
+    /// The traced inputs of the server that answers. Give the client only one to choose which.
+    pub fn trace(&self, wanted: TraceQuery) -> Result<Trace, AdminError> {
+        self.call(Method::GET, "/v1/trace", |it| it.query(&wanted).timeout(QUICK))
+    }
+
     /// Issues a connect token.
     pub fn token(&self, request: &TokenRequest) -> Result<IssuedToken, AdminError> {
         self.post("/v1/tokens", request)

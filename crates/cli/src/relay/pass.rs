@@ -91,7 +91,7 @@ impl Loop {
         }
         // Before the fan-out, which is the slow half.
         self.relay_io.end_pass(now);
-        let bundles = self.relay_io.receive(now, |path, packet| match path {
+        let bundles = self.relay_io.receive(now, |path, packet, _| match path {
             (to, None) => self.players.send(to, packet),
             (to, Some(from)) => self.players.send_from(from, to, packet),
         });

@@ -82,7 +82,8 @@ impl Receiver {
         // The kernel stamps by the date, which can be stepped. So only a datagram's age is taken from that.
         let mut clocks = None;
         let mut instant_of = |date| {
-            let (now, today) = *clocks.get_or_insert_with(|| (BootInstant::now(), kernel_date()));
+            // In this order, a stall between the two readings makes no datagram seem older than it is.
+            let (today, now) = *clocks.get_or_insert_with(|| (kernel_date(), BootInstant::now()));
             now - today.saturating_sub(date)
         };
         self.envelopes.clear();

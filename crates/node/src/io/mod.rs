@@ -6,3 +6,4 @@ pub mod disk_queue;
 pub mod outbox;
 pub mod replay_window;
 pub mod reply_buffers;
+pub mod traced;

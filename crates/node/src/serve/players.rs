@@ -72,6 +72,11 @@ impl Players {
         &self.locals[usize::from(slot.0)]
     }
 
+    /// The tick of the last reply that was made for a connected player.
+    pub fn replied_tick(&self, slot: Slot) -> surefoot_game::Tick {
+        self.local(slot).hot.replied_tick()
+    }
+
     #[inline(always)]
     pub fn prefetch_head<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         replica.sessions.prefetch(slot);

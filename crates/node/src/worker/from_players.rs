@@ -185,6 +185,7 @@ impl<G: Game> Worker<G> {
                     self.gate.reset(serving.cx.env.now, *from, header, serving.out);
                 }
             }
+            serving.cx.io.traced.note_packet(place.slot, bytes);
             if serving.cx.env.guard.is_timing() {
                 return nth + 1;
             }

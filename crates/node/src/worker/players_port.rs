@@ -224,6 +224,11 @@ impl PlayersPort {
         silences.filter(|(_, silence)| *silence < MISSED_FOR).collect()
     }
 
+    /// Whether this packet is in a bundle for `relay` that has yet to leave.
+    pub fn holds(&self, relay: SocketAddr, packet: &[u8]) -> bool {
+        self.ends.as_ref().is_some_and(|(_, bundler)| bundler.holds(relay, packet))
+    }
+
     /// When [`PlayersPort::send`] must next be called, if a bundle is waiting.
     pub fn next_deadline(&self) -> Option<Time> {
         self.ends.as_ref()?.1.next_deadline()

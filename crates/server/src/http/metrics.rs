@@ -210,7 +210,11 @@ impl Scrape {
         }
     }
 
-    fn add_loop(&mut self, Report { passes, cpu_time, delays, .. }: &Report) {
+    fn add_loop(&mut self, Report { passes, cpu_time, delays, time, .. }: &Report) {
+        for (name, micros) in time.by_use() {
+            let help = "Where the worker's time has gone.";
+            self.add("worker_seconds_total", help, &[("use", name)], micros as f64 / 1e6);
+        }
         for (name, help, value) in [
             ("slowest_pass_seconds", "Since the start.", passes.slowest.as_secs_f64()),
             ("worker_cpu_seconds_total", "The thread's CPU time.", cpu_time.as_secs_f64()),

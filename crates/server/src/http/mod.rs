@@ -24,6 +24,7 @@ pub mod patch;
 mod players;
 mod quarantine;
 mod store_loss;
+mod trace;
 pub mod view_feed;
 mod vouching;
 
@@ -131,6 +132,7 @@ fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(commands::commands))
         .routes(routes!(events::events))
         .routes(routes!(carried_events::export_events, carried_events::import_events))
+        .routes(routes!(trace::trace))
         .routes(routes!(backup::export_facts))
         .routes(routes!(backup::try_facts))
         .routes(routes!(backup::try_players))

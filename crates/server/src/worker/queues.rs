@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::date::SharedDate;
 use super::gauges::Report;
 use super::question::Question;
+use super::tracer::Traces;
 
 /// Requests beyond this many are turned away, to be repeated.
 const QUEUED_REQUESTS: usize = 4_096;
@@ -62,6 +63,7 @@ pub struct Handle {
     /// The highest so far of [`surefoot_node::outbox::Outbox::needs_facts`].
     pub needs_facts: watch::Sender<u64>,
     pub date: Arc<SharedDate>,
+    pub traces: Arc<Traces>,
 }
 
 /// The worker's end, which it reads without a lock.
@@ -71,6 +73,7 @@ pub struct Mailbox {
     pub(super) needs_store_review: Arc<Notify>,
     pub(super) needs_facts: watch::Sender<u64>,
     pub(super) date: Arc<SharedDate>,
+    pub(super) traces: Arc<Traces>,
 }
 
 pub fn queues() -> (Handle, Mailbox) {
@@ -83,6 +86,7 @@ pub fn queues() -> (Handle, Mailbox) {
         needs_store_review: Arc::default(),
         needs_facts: watch::Sender::default(),
         date: Arc::default(),
+        traces: Arc::default(),
     };
     let mailbox = Mailbox {
         controls: controls.1,
@@ -90,6 +94,7 @@ pub fn queues() -> (Handle, Mailbox) {
         needs_store_review: handle.needs_store_review.clone(),
         needs_facts: handle.needs_facts.clone(),
         date: handle.date.clone(),
+        traces: handle.traces.clone(),
     };
     (handle, mailbox)
 }

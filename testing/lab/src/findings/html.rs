@@ -44,6 +44,14 @@ pub fn page(findings: &Findings) -> Result<String> {
         (table(&report.players_table()))
         h2 { "Servers" }
         (table(&report.servers_table()))
+        @if report.sample.traced > 0 {
+            h2 { "Where the time went" }
+            p { (report.sample.traced) " inputs were traced through every stage. A late one is put down to \
+                 whatever took the most of its time. The last table has the shares of the workers' time." }
+            (table(&report.stages_table()))
+            @if report.sample.late > 0 { (table(&report.causes_table())) }
+            (table(&report.time_table()))
+        }
         h2 { "Second by second" }
         (other_plots(findings, &timeline)?)
         details { summary { "The report as text, with its costs" } pre { (findings) } }

@@ -11,6 +11,7 @@ mod machine;
 mod perform;
 mod plan;
 mod players;
+mod punctuality;
 mod report;
 mod roles;
 mod server;
@@ -153,6 +154,12 @@ fn perform<G: Playtest>(
     let outcome = Stage { options, run, addresses, probes, roles, workspace }.perform::<G>(barrier);
     if let Err(error) = keep_logs(&workspace.logs(), &options.out, &run.keys.name) {
         eprintln!("cannot keep the logs: {error:#}");
+    }
+    if let Ok(Some(report)) = &outcome
+        && let Err(error) =
+            fs::write(options.out.join(format!("{}-traces.csv", run.keys.name)), &report.traces)
+    {
+        eprintln!("cannot keep the traces: {error}");
     }
     outcome
 }

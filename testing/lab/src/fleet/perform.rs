@@ -13,9 +13,10 @@ use surefoot_server::Secrets;
 use super::barrier::Barrier;
 use super::machine::CpuUse;
 use super::players::{self, PlayersPart};
+use super::punctuality::Echoes;
 use super::report::{RunReport, Share};
 use super::server::{self, ServerPart};
-use super::skeleton::{self, Count, Skeleton, Traffic};
+use super::skeleton::{self, Outcome, Skeleton, Traffic};
 use super::stage::Stage;
 use super::strikes::{self, Strikes, Targets};
 use super::{etcd, store, watch};
@@ -173,7 +174,13 @@ impl Stage<'_> {
         let counts = match (self.place_among(&servers), self.place_among(&generators)) {
             (Some(place), _) => skeleton.serve(place).map(|()| BTreeMap::new()),
             (_, Some(place)) => {
-                skeleton.offer(place * threads..(place + 1) * threads, generators.len() * threads)
+                Echoes::bind(&self.addresses_of(&generators), place).and_then(|echoes| {
+                    skeleton.offer(
+                        place * threads..(place + 1) * threads,
+                        generators.len() * threads,
+                        echoes,
+                    )
+                })
             }
             _ => Ok(BTreeMap::new()),
         };
@@ -182,10 +189,10 @@ impl Stage<'_> {
         let Some(report) = report else { return Ok(()) };
         let is_whole = servers.iter().chain(&generators).all(|it| counts.contains_key(it));
         ensure!(is_whole, "a machine vanished while the floor was measured");
-        let mut by_server = BTreeMap::<u16, Count>::new();
+        let mut by_server = BTreeMap::<u16, Outcome>::new();
         for (place, count) in counts.into_values().flatten() {
             let id = servers.get(place).and_then(|machine| self.roles.server_on(*machine));
-            by_server.entry(id.context("a count for no server")?.0).or_default().add(count);
+            by_server.entry(id.context("a count for no server")?.0).or_default().add(&count);
         }
         report.set_floor(traffic.clone(), &by_server);
         Ok(())

@@ -239,11 +239,11 @@ fn check_fault(fault: &Fault, store: StoreKind) -> Result<()> {
     }
     let is_possible = match fault.action {
         Action::Kill => fault.lasts().is_none(),
-        action => matches!(action, Action::Pause | Action::Throttle),
+        action => matches!(action, Action::Pause | Action::Throttle) || action.degrades(),
     };
     ensure!(
         is_possible,
-        "fault `{id}`: a fleet can kill a server for good, pause it or throttle it"
+        "fault `{id}`: a fleet can kill a server for good, pause it, throttle it, or give it `stalls`, `slow` or `jitter`"
     );
     ensure!(
         matches!(fault.target, Target::Busiest | Target::Random | Target::All | Target::Same(_)),

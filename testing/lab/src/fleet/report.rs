@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use surefoot_load::report::percent;
+use strum::VariantArray;
+use surefoot_load::report::{self, Latency, ServerTraces, percent};
 use surefoot_load::{ServerSide, Tally};
 
 use super::lateness::Lateness;
 use super::machine::{CpuUse, Probe};
 use super::plan::Keys;
 use super::players::Played;
+use super::punctuality::Punctuality;
 use super::server::Served;
-use super::skeleton::{Count, Traffic};
+use super::skeleton::{Outcome, Traffic};
 use super::stage::Stage;
 use super::strikes::Targets;
 use super::watch::Watched;
@@ -39,14 +41,22 @@ pub struct RunReport {
     #[serde(flatten)]
     pub findings: Findings,
     fleet: Fleet,
+    /// A table for a file of its own.
+    #[serde(skip)]
+    pub traces: String,
 }
 
 #[derive(Serialize)]
 struct Floor {
     on_time_share: f64,
     worst_server_on_time_share: f64,
-    /// By server ID.
+    punctual_on_time_share: Option<f64>,
+    punctual_input_share: f64,
+    latency_ms: Latency,
+    /// The share on time, by server ID.
     servers: BTreeMap<u16, f64>,
+    /// The same, for each second.
+    seconds: Vec<f64>,
     #[serde(flatten)]
     traffic: Traffic,
 }
@@ -80,6 +90,8 @@ struct Machine {
     on_time_share: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     generator_late_share: Option<f64>,
+    #[serde(flatten)]
+    punctuality: Option<Punctuality>,
 }
 
 impl RunReport {
@@ -98,7 +110,7 @@ impl RunReport {
         let cpu_s = |(machine, share): (&usize, &Share)| {
             Some((roles.server_on(*machine)?.0, share.served.as_ref()?.spent.cpu_s))
         };
-        let servers = ServerSide {
+        let mut servers = ServerSide {
             path: route.name().into(),
             server_cores: u32::from(keys.servers) * u32::from(keys.workers),
             relay_cores: generators * u32::from(route.relays),
@@ -113,6 +125,11 @@ impl RunReport {
             cpu_s_by_server: shares.iter().filter_map(cpu_s).collect(),
             ..ServerSide::default()
         };
+        for (machine, share) in shares {
+            if let Some((id, served)) = roles.server_on(*machine).zip(share.served.as_ref()) {
+                served.collected.add_to(&mut servers, id);
+            }
+        }
         let mut tally = Tally::default();
         played().for_each(|it| tally.merge(&it.tally));
         let mut findings = Findings::new(tally.report(&servers, keys.rigour), watched.seconds);
@@ -137,7 +154,8 @@ impl RunReport {
                 .push(format!("of {all} machines, the probe left out {left_out:?}"));
         }
         let fleet = Fleet::new(stage, targets, shares);
-        RunReport { name: keys.name.clone(), void_for: Vec::new(), floor: None, findings, fleet }
+        let (name, traces) = (keys.name.clone(), traces_csv(shares, &servers.traces));
+        RunReport { name, void_for: Vec::new(), floor: None, findings, fleet, traces }
     }
 
     /// What the floor is to imitate.
@@ -153,10 +171,12 @@ impl RunReport {
     }
 
     /// Puts the floor's counts, by server ID, beside the run.
-    pub fn set_floor(&mut self, traffic: Traffic, counts: &BTreeMap<u16, Count>) {
-        let mut all = Count::default();
-        counts.values().for_each(|count| all.add(*count));
-        let servers: BTreeMap<_, _> = counts.iter().map(|(id, it)| (*id, it.share())).collect();
+    pub fn set_floor(&mut self, traffic: Traffic, counts: &BTreeMap<u16, Outcome>) {
+        let mut sum = Outcome::default();
+        counts.values().for_each(|it| sum.add(it));
+        let all = sum.total();
+        let servers: BTreeMap<_, _> =
+            counts.iter().map(|(id, it)| (*id, it.total().share())).collect();
         let worst = servers.values().copied().fold(all.share(), f64::min);
         if worst < ON_TIME_SHARE {
             self.void_for = vec!["T1", "T4"];
@@ -164,7 +184,11 @@ impl RunReport {
         self.floor = Some(Floor {
             on_time_share: all.share(),
             worst_server_on_time_share: worst,
+            punctual_on_time_share: (sum.punctual.sent > 0).then(|| sum.punctual.share()),
+            punctual_input_share: sum.punctual.sent as f64 / all.sent.max(1) as f64,
+            latency_ms: sum.latency(),
             servers,
+            seconds: sum.seconds.values().map(|it| it.share()).collect(),
             traffic,
         });
     }
@@ -178,6 +202,28 @@ impl RunReport {
         let void = if self.void_for.is_empty() { "" } else { ", so void for T1 and T4" };
         format!("{}: {}; {floor}{void}", self.name, self.findings.summary())
     }
+}
+
+/// A row for each sampled input. What is unknown is left empty.
+fn traces_csv(shares: &BTreeMap<usize, Share>, traces: &ServerTraces) -> String {
+    let stages = String::from_iter(
+        report::Stage::VARIANTS.iter().map(|it| format!(",{}_us", <&str>::from(it))),
+    );
+    let mut csv = format!("scheduled_us,machine,server,late_cause,latency_us{stages}\n");
+    let cell = |value: Option<u32>| value.map_or(String::new(), |it| it.to_string());
+    for (machine, share) in shares {
+        for it in share.played.iter().flat_map(|it| it.tally.traced_inputs(traces)) {
+            let (server, cause) =
+                (cell(it.server.map(u32::from)), it.cause.map_or("", <&str>::from));
+            csv +=
+                &format!("{},{machine},{server},{cause},{}", it.scheduled_us, cell(it.latency_us));
+            for nth in 0..report::Stage::VARIANTS.len() {
+                csv += &format!(",{}", cell(it.stages_us.map(|all| all[nth])));
+            }
+            csv.push('\n');
+        }
+    }
+    csv
 }
 
 impl Fleet {
@@ -196,6 +242,7 @@ impl Fleet {
                 server_cpu_s: share.and_then(|it| it.served.as_ref()).map(|it| it.spent.cpu_s),
                 on_time_share: own.as_ref().map(|it| it.players.on_time_share),
                 generator_late_share: own.map(|it| it.generator_late_share),
+                punctuality: played.map(|it| it.punctuality.clone()),
             }
         };
         let lateness = |(machine, share): (&usize, &Share)| {

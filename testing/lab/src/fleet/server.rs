@@ -20,7 +20,9 @@ use super::silence::Silence;
 use super::stage::Stage;
 use super::strikes::Targets;
 use super::{etcd, store};
-use crate::rig::{self, Disk, Medium, Process, Server, Shaper, Spent, WallClock};
+use crate::rig::{self, Direction, Disk, Medium, Process, Server, Shaper, Spent, WallClock};
+use crate::trace::{Collected, Collector};
+use crate::trial::degrade;
 use crate::trial::throttle::{self, MEASURED_FOR};
 use crate::wait;
 
@@ -38,6 +40,7 @@ pub struct Served {
     pub rss_mb: f64,
     /// While inputs were timed, if it lived to the end.
     pub lateness: Option<Lateness>,
+    pub collected: Collected,
     pub failures: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -98,13 +101,11 @@ impl<'a> ServerPart<'a> {
         Ok(ServerPart { server, silence: None, stage, readings, when_timing_began: None, served })
     }
 
-    /// Makes ready the throttles of its link, so that one which cannot be made fails before play.
+    /// Makes ready the faults of its link, so that one which cannot be made fails before play.
     pub fn prepare(&mut self, targets: &Targets) -> Result<()> {
         let IpAddr::V4(address) = self.stage.own_address() else { bail!("a fleet needs IPv4") };
-        for (_, fault) in self.own_faults(targets) {
-            if let Some(way) = fault.resource.and_then(throttle::direction)
-                && self.server.shaper(way).is_err()
-            {
+        for way in Direction::BOTH {
+            if self.own_faults(targets).iter().any(|(_, fault)| degrade::shapes(fault, way)) {
                 let interface = interface_towards(self.stage.addresses[&0])?;
                 self.server.shapers.push((way, Shaper::create(&interface, 1, address, way)?));
             }
@@ -117,6 +118,8 @@ impl<'a> ServerPart<'a> {
     pub fn play(&mut self, start: Instant, targets: &Targets, barrier: &Barrier) -> Result<Served> {
         let (before, end) = (self.server.spent(), self.stage.run.scenario.duration());
         let mut timetable = self.timetable(targets);
+        let (admin, one_in) = (self.server.admin.clone(), self.stage.trace_one_in());
+        let collector = Collector::start(admin, &self.stage.run.scenario, start, one_in);
         while start.elapsed() < end {
             wait::go_on()?;
             match timetable.first().copied().filter(|(at, _)| *at < start.elapsed() + WATCH_EVERY) {
@@ -145,7 +148,7 @@ impl<'a> ServerPart<'a> {
             disk_bytes: after.disk_bytes - before.disk_bytes,
             moves: after.moves_since(&before),
         };
-        Ok(Served { spent, ..std::mem::take(&mut self.served) })
+        Ok(Served { spent, collected: collector.finish(), ..std::mem::take(&mut self.served) })
     }
 
     fn own_faults(&self, targets: &Targets) -> Vec<(usize, &'a Fault)> {
@@ -182,6 +185,10 @@ impl<'a> ServerPart<'a> {
                 let used =
                     faults[index].resource.map(|it| throttle::used(it, server)).transpose()?;
                 self.readings.extend(used.map(|used| (index, (Instant::now(), used))));
+            }
+            Step::Strike(index) | Step::Undo(index) if faults[index].action.degrades() => {
+                let (on, seed) = (step == Step::Strike(index), self.stage.run.scenario.seed);
+                degrade::set(on, &faults[index], seed, server)?;
             }
             Step::Strike(index) => match (faults[index].action, faults[index].throttle()) {
                 (_, Some(limit)) => {

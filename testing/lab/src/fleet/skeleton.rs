@@ -9,11 +9,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
-use surefoot_net::thread::sleep;
+use surefoot_load::Spread;
+use surefoot_load::report::Latency;
+use surefoot_net::thread::{cpu_time, sleep};
 use surefoot_net::{Endpoint, Inbox, SocketOptions, UdpEndpoint};
 use surefoot_wire::bundle::{LABEL_BYTES, OVERHEAD_BYTES};
 
 use super::plan::Run;
+use super::punctuality::{Echoes, Punctuality};
+use crate::stalls::Stalls;
 use crate::wait;
 
 const FIRST_PORT: u16 = 7_800;
@@ -54,6 +58,18 @@ pub struct Count {
     pub on_time: u64,
 }
 
+/// What became of some timed inputs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// By the second in which they were due.
+    pub seconds: BTreeMap<u64, Count>,
+    /// Those whose generator's machine was well.
+    pub punctual: Count,
+    /// Of those that were answered.
+    latency: Spread,
+    answered: u64,
+}
+
 /// What all the threads of all the machines agree on.
 pub struct Skeleton<'a> {
     pub run: &'a Run,
@@ -85,15 +101,26 @@ impl Skeleton<'_> {
         on_threads(0..self.workers(), |worker| self.work(place, worker)).map(drop)
     }
 
-    /// Sends the traffic of these of so many generator threads. Gives counts by servers' places.
+    /// Sends the traffic of these of so many generator threads. Gives outcomes by servers' places.
     pub fn offer(
         &self,
         parts: std::ops::Range<usize>,
         of: usize,
-    ) -> Result<BTreeMap<usize, Count>> {
-        let mut sum = BTreeMap::<usize, Count>::new();
-        for (server, count) in on_threads(parts, |part| self.generate(part, of))?.concat() {
-            sum.entry(server).or_default().add(count);
+        echoes: Echoes,
+    ) -> Result<BTreeMap<usize, Outcome>> {
+        let (mut sum, mut stalled_us) = (BTreeMap::<usize, Outcome>::new(), Vec::new());
+        let (threads, slow_pings) = (parts.len(), echoes.start(self.start, self.sends_for()));
+        for (outcomes, Stalls { by_second_us, .. }) in
+            on_threads(parts, |part| self.generate(part, of))?
+        {
+            outcomes.iter().for_each(|(server, it)| sum.entry(*server).or_default().add(it));
+            stalled_us.resize(stalled_us.len().max(by_second_us.len()), 0);
+            stalled_us.iter_mut().zip(by_second_us).for_each(|(all, its)| *all += its);
+        }
+        let punctuality = Punctuality::judge(&stalled_us, threads, slow_pings)?;
+        for Outcome { seconds, punctual, .. } in sum.values_mut() {
+            let well = seconds.iter().filter(|(second, _)| punctuality.was_well(**second as usize));
+            well.for_each(|(_, count)| punctual.add(*count));
         }
         Ok(sum)
     }
@@ -145,18 +172,20 @@ impl Skeleton<'_> {
         Ok(())
     }
 
-    fn generate(&self, part: usize, parts: usize) -> Result<Vec<(usize, Count)>> {
+    fn generate(&self, part: usize, parts: usize) -> Result<(Vec<(usize, Outcome)>, Stalls)> {
         let mut socket = self.bind(0)?;
         let lanes = lanes(part, parts, self.servers.len() * self.workers());
         let address =
             |worker: usize| self.address(worker / self.workers(), worker % self.workers());
         let mut counts: BTreeMap<_, _> =
-            lanes.iter().map(|(it, _)| (address(*it), Count::default())).collect();
+            lanes.iter().map(|(it, _)| (address(*it), Outcome::default())).collect();
         let per_period = (self.traffic.sessions * INPUTS_PER_S) as f64 * PERIOD.as_secs_f64();
         let due =
             |number: u64| self.start + PERIOD * number as u32 + PERIOD * part as u32 / parts as u32;
         let is_timed = |number| due(number) >= self.start + MARGIN;
         let (mut next, most) = (0, self.inputs_per_datagram());
+        let second_of = |number| (due(number) - self.start).as_secs();
+        let mut stalls = Stalls::new(self.start.elapsed().into(), cpu_time());
         while Instant::now() < self.start + self.sends_for() + MARGIN {
             wait::go_on()?;
             let (replies, now) = (socket.receive(), Instant::now());
@@ -164,18 +193,18 @@ impl Skeleton<'_> {
                 replies.into_iter().filter(|(it, _)| it.kind == REPLY && it.number < next)
             {
                 // On average, an input has waited half a period for its datagram.
-                let is_on_time = now - due(reply.number) + PERIOD / 2 <= ON_TIME;
-                if let Some(count) =
-                    counts.get_mut(&from).filter(|_| is_on_time && is_timed(reply.number))
-                {
-                    count.on_time += u64::from(reply.inputs);
+                let (latency, inputs) = (now - due(reply.number) + PERIOD / 2, reply.inputs.into());
+                if let Some(outcome) = counts.get_mut(&from).filter(|_| is_timed(reply.number)) {
+                    outcome.note_reply(second_of(reply.number), inputs, latency);
                 }
             }
             while due(next) <= now && due(next) < self.start + self.sends_for() {
                 for &(worker, share) in &lanes {
                     let total = |periods: u64| (periods as f64 * per_period * share) as u64;
                     let (to, mut left) = (address(worker), total(next + 1) - total(next));
-                    counts.entry(to).or_default().sent += if is_timed(next) { left } else { 0 };
+                    if let Some(outcome) = counts.get_mut(&to).filter(|_| is_timed(next)) {
+                        outcome.seconds.entry(second_of(next)).or_default().sent += left;
+                    }
                     while left > 0 {
                         let request =
                             Header { kind: REQUEST, inputs: left.min(most) as u16, number: next };
@@ -186,8 +215,10 @@ impl Skeleton<'_> {
                 next += 1;
             }
             socket.end_pass();
+            stalls.note_turn(self.start.elapsed().into(), cpu_time(), GATHER);
         }
-        Ok(lanes.iter().map(|&(it, _)| (it / self.workers(), counts[&address(it)])).collect())
+        let outcome = |&(it, _): &(usize, f64)| (it / self.workers(), counts[&address(it)].clone());
+        Ok((lanes.iter().map(outcome).collect(), stalls))
     }
 
     fn workers(&self) -> usize {
@@ -238,6 +269,37 @@ impl Count {
 
     pub fn share(self) -> f64 {
         self.on_time as f64 / self.sent.max(1) as f64
+    }
+}
+
+impl Outcome {
+    fn note_reply(&mut self, second: u64, inputs: u64, latency: Duration) {
+        self.seconds.entry(second).or_default().on_time += inputs * u64::from(latency <= ON_TIME);
+        self.latency.record_many(latency, inputs);
+        self.answered += inputs;
+    }
+
+    pub fn add(&mut self, other: &Outcome) {
+        other
+            .seconds
+            .iter()
+            .for_each(|(second, it)| self.seconds.entry(*second).or_default().add(*it));
+        self.punctual.add(other.punctual);
+        self.latency.merge(&other.latency);
+        self.answered += other.answered;
+    }
+
+    pub fn total(&self) -> Count {
+        let mut total = Count::default();
+        self.seconds.values().for_each(|it| total.add(*it));
+        total
+    }
+
+    /// As in a run, an input that was never answered is infinitely late.
+    pub fn latency(&self) -> Latency {
+        let mut all = self.latency.clone();
+        all.record_many(Duration::MAX, self.total().sent.saturating_sub(self.answered));
+        Latency::of(&all)
     }
 }
 

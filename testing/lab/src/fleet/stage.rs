@@ -42,6 +42,11 @@ impl Stage<'_> {
         Ok(AdminClient::new(&servers, &secrets.admin[0])?)
     }
 
+    /// One input in so many is traced.
+    pub fn trace_one_in(&self) -> u32 {
+        crate::trace::one_in(&self.run.scenario, self.run.keys.sessions)
+    }
+
     pub fn is_first(&self) -> bool {
         self.options.index == 0
     }

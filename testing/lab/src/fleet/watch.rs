@@ -90,5 +90,7 @@ pub fn play(
 
 /// Whether a fault that struck so long ago still keeps its target out of the cluster.
 fn keeps_away(fault: &Fault, age: Duration) -> bool {
-    fault.action != Action::Throttle && fault.lasts().is_none_or(|lasts| age < lasts)
+    fault.action != Action::Throttle
+        && !fault.action.degrades()
+        && fault.lasts().is_none_or(|lasts| age < lasts)
 }

@@ -33,13 +33,14 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     getrandom::fill(&mut seed)?;
     let bundle_wait = Duration::from_micros(setup.shape.wait_us.into());
     let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
+    relay_io.servers.report_arrivals()?;
     let mut bundled = Bundled { relay_io, bundle_wait, origin: Instant::now(), now: Time(0) };
     while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
         ensure!(bundled.origin.elapsed() < READY_LIMIT, why);
         bundled.flush();
         wait_readable(&[&bundled.relay_io.servers], Duration::from_millis(10));
-        bundled.receive(&mut |_, _, _| {});
+        bundled.receive(&mut |_, _, _, _| {});
     }
     Ok(Box::new(bundled))
 }
@@ -47,7 +48,7 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
 impl Transport for Bundled {
     fn receive(&mut self, deliver: &mut Deliver) -> bool {
         self.now = self.origin.elapsed().into();
-        self.relay_io.receive(self.now, |to, packet| deliver(to, ENDPOINT, packet)) == BATCH
+        self.relay_io.receive(self.now, |to, packet, at| deliver(to, ENDPOINT, packet, at)) == BATCH
     }
 
     fn send(&mut self, from: DeviceAddress, _: SocketAddr, bytes: &[u8]) {

@@ -60,6 +60,8 @@ pub struct Plan<'a> {
     pub has_backend: bool,
     /// The players that were put into the world for this run.
     pub offline: OfflinePlayers,
+    /// One input in so many is traced, if the servers' traces are collected.
+    pub trace_one_in: Option<u32>,
     /// The cores of each thread.
     pub cores: &'a [Vec<usize>],
     /// Each view server, with the cores of the threads of watchers that are started for it.
@@ -122,8 +124,7 @@ impl Generators {
         let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
             let setup = Setup { part: plan.part_of_thread(index), ..setup.clone() };
-            let record = plan.play.record.as_deref().map(|dir| create_record(dir, setup.part));
-            let record = record.transpose()?;
+            let record = plan.create_record(setup.part)?;
             let ((own_news, news), has_backend) = (unbounded(), plan.has_backend);
             let (game, status, connect) =
                 (game.clone(), all.status.clone(), plan.way.connect.clone());
@@ -131,8 +132,8 @@ impl Generators {
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
-            let (lean, read_backs) =
-                (plan.play.lean, READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize));
+            let (lean, trace_one_in) = (plan.play.lean, plan.trace_one_in);
+            let read_backs = READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
@@ -143,6 +144,7 @@ impl Generators {
                     crowd.limit_read_backs(read_backs);
                     crowd.allow_lean(lean);
                     crowd.put_victims_last();
+                    trace_one_in.into_iter().for_each(|one_in| crowd.trace(one_in));
                     if replay == Replay::Predicted {
                         crowd.reuse_predictions();
                     }
@@ -175,6 +177,11 @@ impl Generators {
         self.rewinders.iter().try_for_each(|(run, _)| run.send(self.start))?;
         self.sources.iter().try_for_each(|run| run.send(self.start))?;
         Ok(self.threads.iter().try_for_each(|_| go.send(self.start))?)
+    }
+
+    /// When the run began.
+    pub fn began(&self) -> Instant {
+        self.start
     }
 
     /// The time since the run began.
@@ -302,6 +309,14 @@ impl Plan<'_> {
         }
     }
 
+    /// The file for that part's record, if one is wanted.
+    fn create_record(&self, part: u32) -> Result<Option<File>> {
+        let Some(directory) = &self.play.record else { return Ok(None) };
+        let path = directory.join(format!("part-{part}.jsonl"));
+        let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
+        file.map(Some).with_context(|| format!("cannot write {}", path.display()))
+    }
+
     /// The setup of this machine's first thread.
     fn setup(&self) -> Result<Setup> {
         let token_keys = Keyring::for_tokens(&self.secrets.tokens);
@@ -335,12 +350,6 @@ fn touch_memory(bytes: usize, start_at: Option<Duration>) {
 
 fn node_status(status: &ClusterStatus) -> Status {
     Status { servers: status.servers.clone(), shards: status.shards.clone() }
-}
-
-fn create_record(directory: &Path, part: u32) -> Result<File> {
-    let path = directory.join(format!("part-{part}.jsonl"));
-    let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
-    file.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Removes an earlier run's record, which `check` would otherwise read as part of the new one.

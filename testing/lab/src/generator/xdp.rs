@@ -30,9 +30,9 @@ pub fn to_relays(street: &Street, lane: Lane) -> Result<Box<dyn Transport>> {
 
 impl Transport for Xdp {
     fn receive(&mut self, deliver: &mut Deliver) -> bool {
-        self.frames.receive(&mut |to, from, bytes| {
+        self.frames.receive(&mut |to, from, bytes, arrived| {
             if self.links.carries_from(from.ip()) {
-                deliver(to, from, bytes);
+                deliver(to, from, bytes, arrived);
             }
         })
     }

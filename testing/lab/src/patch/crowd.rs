@@ -93,7 +93,7 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             let began = Instant::now();
             for first in (0..visits.len()).step_by(CLIENTS_PER_BATCH) {
                 while transport
-                    .receive(&mut |to, from, bytes| self.hear(&mut visits, to, from, bytes))
+                    .receive(&mut |to, from, bytes, _| self.hear(&mut visits, to, from, bytes))
                 {
                 }
                 for (user, visit) in

@@ -5,15 +5,16 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use surefoot_node::map::Incarnation;
 use surefoot_server::{AdminClient, Config, Metrics};
 
 use super::clock::WallClock;
 use super::disk::Disk;
+use super::enforcer::Enforcer;
 use super::process::Process;
-use super::quota::Quota;
+use super::quota;
 use super::shaper::{Direction, Shaper};
 
 /// A server that is asked to stop and takes longer than this has failed.
@@ -52,8 +53,10 @@ pub struct Server {
     pub faults_suffered: u32,
     /// Before `process`, so that it is thawed first when both are dropped.
     pub disk: Disk,
+    /// Before `shapers`, which it uses until it is dropped.
+    jitter: Option<Enforcer>,
     pub shapers: Vec<(Direction, Shaper)>,
-    quota: Option<Quota>,
+    quota: Option<Enforcer>,
     process: Option<Process>,
     paused: bool,
     draining: bool,
@@ -83,6 +86,7 @@ impl Server {
             faults_suffered: 0,
             disk,
             shapers: Vec::new(),
+            jitter: None,
             quota: None,
             process: None,
             paused: false,
@@ -147,8 +151,47 @@ impl Server {
     pub fn limit_cpu(&mut self, cores: f64) -> Result<()> {
         self.lift_cpu_limit();
         let pid = self.process.as_mut().and_then(Process::pid).filter(|_| self.is_answering());
-        self.quota = pid.map(|pid| Quota::start(pid, cores)).transpose()?;
+        self.quota = pid.map(|pid| quota::limit(pid, cores)).transpose()?;
         Ok(())
+    }
+
+    /// Stops it for each of `hiccups`, until its CPU's limit is lifted or it is paused or killed.
+    pub fn stall(
+        &mut self,
+        hiccups: impl Iterator<Item = [Duration; 2]> + Send + 'static,
+    ) -> Result<()> {
+        ensure!(
+            self.quota.is_none(),
+            "another fault limits the CPU of server {}",
+            self.config.id.0
+        );
+        if let Some(pid) =
+            self.process.as_mut().and_then(Process::pid).filter(|_| self.is_answering())
+        {
+            let set_stopped = quota::brake(pid)?;
+            self.quota = Some(Enforcer::of_hiccups(hiccups, move |stop| {
+                set_stopped(stop);
+                Ok(())
+            })?);
+        }
+        Ok(())
+    }
+
+    /// Holds its datagrams up, both ways, for each of `hiccups`.
+    pub fn begin_jitter(
+        &mut self,
+        hiccups: impl Iterator<Item = [Duration; 2]> + Send + 'static,
+    ) -> Result<()> {
+        ensure!(self.jitter.is_none(), "server {} has `jitter` already", self.config.id.0);
+        let gate = Shaper::gate([self.shaper(Direction::Out)?, self.shaper(Direction::In)?]);
+        // A `tc` that fails must fail the run, even if this fault never ends.
+        gate(true).and(gate(false))?;
+        self.jitter = Some(Enforcer::of_hiccups(hiccups, gate)?);
+        Ok(())
+    }
+
+    pub fn end_jitter(&mut self) -> Result<()> {
+        self.jitter.take().map_or(Ok(()), |mut it| it.end())
     }
 
     pub fn lift_cpu_limit(&mut self) {

@@ -15,12 +15,19 @@ use super::process::run_tool;
 /// The largest datagram must fit, or it would never pass.
 const BURST_BYTES: u32 = 66_000;
 const UNLIMITED: &str = "tbf rate 100gbit burst 16m limit 64m";
+/// Few kernels have `tc-netem` or `tc-plug`. Here each datagram costs a whole bucket, which takes a
+/// minute to fill again, so one passes and the rest wait.
+const HELD: &str = "tbf rate 1100bps burst 66000 mpu 65535 limit 64m";
 
 /// Which of a server's datagrams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Out,
     In,
+}
+
+impl Direction {
+    pub const BOTH: [Direction; 2] = [Direction::Out, Direction::In];
 }
 
 /// One direction of one server's link.
@@ -77,6 +84,16 @@ impl Shaper {
         self.change(UNLIMITED)
     }
 
+    /// Gives a function that holds up all the datagrams of these links, or lets them go.
+    pub fn gate(links: [&Shaper; 2]) -> impl Fn(bool) -> Result<()> + use<> {
+        let devices = links.map(|it| it.device.clone());
+        move |is_held| {
+            let qdisc = if is_held { HELD } else { UNLIMITED };
+            let change = |device| format!("qdisc change dev {device} root {qdisc}");
+            batch("tc", &devices.each_ref().map(change).join("\n"))
+        }
+    }
+
     fn change(&self, qdisc: &str) -> Result<()> {
         batch("tc", &format!("qdisc change dev {} root {qdisc}", self.device))
     }
@@ -91,6 +108,7 @@ impl Drop for Shaper {
 }
 
 fn batch(tool: &str, script: &str) -> Result<()> {
-    run_tool(Command::new(tool).args(["-batch", "-"]), &format!("{script}\n"))
-        .context("a network throttle needs `tc`, and the kernel's ifb, tbf, u32 and mirred")
+    run_tool(Command::new(tool).args(["-batch", "-"]), &format!("{script}\n")).context(
+        "a network throttle or `jitter` needs `tc`, and the kernel's ifb, tbf, u32 and mirred",
+    )
 }

@@ -12,9 +12,9 @@ use surefoot_node::map::ServerId;
 use surefoot_server::api::{AbsentServers, AcceptLoss, ClusterStatus};
 
 use super::aim::{self, Struck};
-use super::store_faults;
 use super::throttle::{self, MEASURED_FOR, Reading};
 use super::zones;
+use super::{degrade, store_faults};
 use crate::generator::Generators;
 use crate::rig::{Cause, Cut, End, Life, Rig};
 
@@ -316,7 +316,7 @@ impl<'a> Faults<'a> {
                 Action::ClockStep => server.clock.step(if on { by_s } else { -by_s })?,
                 Action::DiskFull => server.disk.set_full(on)?,
                 Action::DiskStall => server.disk.set_frozen(on)?,
-                _ => {}
+                _ => degrade::set(on, fault, self.scenario.seed, server)?,
             }
             if isolates {
                 server.partitions = if on { server.partitions + 1 } else { server.partitions - 1 };

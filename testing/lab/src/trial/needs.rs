@@ -5,7 +5,7 @@ use surefoot_load::Scenario;
 use surefoot_load::scenario::{Action, Target};
 use surefoot_net::thread::allowed_cores;
 
-use super::throttle;
+use super::degrade;
 use crate::cli::{self, Coordinator, Io, StoreKind};
 use crate::cores::{Cores, Demand};
 use crate::rig::{self, Blueprint, Direction, Filter, Medium, Relays, Sandbox, WallClock};
@@ -121,28 +121,26 @@ fn check_zones(scenario: &Scenario, options: &cli::Cluster) -> Result<()> {
     let most = Sandbox::MOST_IN_ZONES;
     ensure!(servers <= most.into(), "--zones takes {most} servers at most");
     ensure!(has_sockets, "--zones needs sockets");
-    let throttles_network = faults().any(|it| it.resource.and_then(throttle::direction).is_some());
-    ensure!(!throttles_network, "--zones cannot throttle a network");
+    let shapes = |it| Direction::BOTH.into_iter().any(|way| degrade::shapes(it, way));
+    ensure!(!faults().any(shapes), "--zones cannot throttle a network, or give it `jitter`");
     Ok(())
 }
 
-/// The directions in which the scenario throttles links. Fails if that cannot be done here.
+/// The directions in which the scenario throttles links or holds them up. Fails if that cannot be done here.
 fn shaped_links(
     scenario: &Scenario,
     options: &cli::Cluster,
     sandbox: &Sandbox,
 ) -> Result<Vec<Direction>> {
-    let is_throttled = |way: &Direction| {
-        scenario.faults.iter().any(|it| it.resource.and_then(throttle::direction) == Some(*way))
-    };
-    let shaped: Vec<_> = [Direction::Out, Direction::In].into_iter().filter(is_throttled).collect();
+    let is_shaped = |way: &Direction| scenario.faults.iter().any(|it| degrade::shapes(it, *way));
+    let shaped: Vec<_> = Direction::BOTH.into_iter().filter(is_shaped).collect();
     if !shaped.is_empty() {
-        sandbox.require_private("a network throttle")?;
+        sandbox.require_private("`jitter` or a network throttle")?;
         let has_queues =
             options.fleet.io == Io::Sockets && options.fleet.route.relay_io == Io::Sockets;
         ensure!(
             has_queues,
-            "a network throttle needs sockets: AF_XDP and memif go around its queue"
+            "`jitter` or a network throttle needs sockets: AF_XDP and memif go around its queue"
         );
     }
     Ok(shaped)

@@ -8,6 +8,7 @@ use surefoot_game::{Lead, Playtest, Time, prefetch};
 use surefoot_wire::lanes;
 
 use super::Crowd;
+use crate::DeviceAddress;
 use crate::player::SteadyPlayer;
 
 /// Replies wait in the caller's socket while virtual users run, and that wait counts as latency.
@@ -62,13 +63,15 @@ impl<G: Playtest> Crowd<G> {
         let mut opened = place.and_then(|place| self.opener.get(place));
         let was_steady = self.was_steady[number];
         self.mail.take(number, |it| {
+            stage.books.tracer.queued_us = it.queued_us;
             if was_steady && let Some(player) = steady {
                 if player.receive(it, opened.take(), stage).is_some() {
                     return;
                 }
                 steady.take().into_iter().for_each(|player| user.end_steady(player));
             }
-            user.receive(it.arrived, it.to, it.from, &mut it.packet, stage);
+            let to = DeviceAddress { user: number as u32, generation: it.generation };
+            user.receive(it.arrived, to, it.from, &mut it.packet, stage);
         });
     }
 

@@ -33,7 +33,7 @@ impl<G: Playtest> Crowd<G> {
 impl Victims {
     /// A victim has the second half of its time to recover to catch up in.
     pub fn add(&mut self, user: usize, strike: &Strike) {
-        if !strike.is_throttle {
+        if !strike.is_throttle && !strike.degrades {
             self.until[user] = strike.at + RECOVERY / 2;
             self.horizon = self.horizon.max(self.until[user]);
         }

@@ -161,7 +161,7 @@ impl<G: Playtest> Device<G> {
         let players = &mut stage.books.tally.populations[self.meter.population()];
         players.sessions_joined += u64::from(is_first);
         self.rhythm.start(now);
-        self.meter.start(now);
+        self.meter.start(now, session.id);
         for strike in overlapping(&stage.books.strikes, now, now) {
             let is_hit =
                 self.meter.served.server.is_some_and(|server| strike.servers.contains(&server));

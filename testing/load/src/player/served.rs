@@ -28,6 +28,7 @@ impl Served {
         *grown_to(&mut row.applied, second) += u64::from(counts.applied);
         row.sent_late += u64::from(counts.sent_late);
         row.timely.merge(&counts.timely);
+        grown_to(&mut row.timely_by_second, second).merge(&counts.timely);
         row.pause_max.merge(&counts.pause_max);
     }
 

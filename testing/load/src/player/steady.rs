@@ -102,8 +102,8 @@ impl<G: Playtest> SteadyPlayer<G> {
         let (now, local, confirmed) =
             (letter.arrived, rhythm.local(letter.arrived), lean.confirmed());
         let made_at = |tick| rhythm.local(meter.waiting(tick).scheduled);
-        (meter.can_hear(now) && letter.to == self.device_address && letter.from == self.endpoint)
-            .then_some(())?;
+        let is_ours = letter.generation == self.device_address.generation;
+        (meter.can_hear(now) && is_ours && letter.from == self.endpoint).then_some(())?;
         let reply = &client.open_usual(&letter.packet, (opened, &mut stage.packet), confirmed)?;
         let next = reply.account.tick + 1;
         (next > lean.predicted() || client.can_hear(local, made_at(next))).then_some(())?;
@@ -111,7 +111,7 @@ impl<G: Playtest> SteadyPlayer<G> {
             .then_some(())?;
 
         client.confirm(local, (reply, made_at(lean.confirmed())), lean.predicted());
-        meter.heard(now, (confirmed, lean.confirmed()), &mut stage.books);
+        meter.heard(now, lean.session(), (confirmed, lean.confirmed()), &mut stage.books);
         let players = &mut stage.books.tally.populations[meter.population as usize];
         players.traffic.received(&letter.packet);
         players.states_checked += 1;

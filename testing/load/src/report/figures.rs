@@ -2,7 +2,8 @@
 
 use super::{
     BytesPerInput, FaultFigures, JoinWait, Latency, OfflineFigures, PlayerFigures, Replay, Report,
-    Rigour, SecondFigures, ServerFigures, ServerSide, StrangerFigures, verdicts,
+    Rigour, SecondFigures, ServerFigures, ServerSide, StrangerFigures, TracedInput, stages,
+    verdicts,
 };
 use crate::Tally;
 use crate::tally::{Merge, Plan, Players, Spread, Timely};
@@ -11,15 +12,10 @@ impl Tally {
     /// Judges the run.
     pub fn report(&self, servers: &ServerSide, rigour: Rigour) -> Report {
         let plan = self.plan.0.clone().unwrap_or_default();
-        let (mut honest, mut everyone) = (Players::default(), Players::default());
-        for (players, (_, is_honest)) in self.populations.iter().zip(&plan.populations) {
-            everyone.merge(players);
-            if *is_honest {
-                honest.merge(players);
-            }
-        }
+        let (honest, everyone) = self.honest_and_everyone(&plan);
         let last_second = (plan.duration_s as usize).saturating_sub(1);
         let named = plan.populations.iter().zip(&self.populations);
+        let traced = self.traced_inputs(&servers.traces);
         let mut report = Report {
             scenario: plan.name.clone(),
             seed: plan.seed,
@@ -39,6 +35,12 @@ impl Tally {
             reads_failed: self.reads_failed,
             offline_players: self.offline_figures(),
             players: player_figures(&everyone, &honest),
+            punctual_on_time_share: self.punctual.as_ref().and_then(Timely::share),
+            punctual_input_share: (self.punctual.as_ref())
+                .map(|it| ratio(it.healthy, honest.timely.healthy)),
+            sample: stages::sample_figures(&traced),
+            stages_ms: stages::stage_figures(&traced),
+            late_causes: stages::late_causes(traced.iter()),
             worst_server_on_time_share: worst(self.servers.values().map(|it| &it.timely)),
             worst_second_on_time_share: worst(self.seconds.iter().map(|it| &it.timely)),
             path: servers.path.clone(),
@@ -71,12 +73,24 @@ impl Tally {
             populations: named
                 .map(|((name, _), it)| (name.clone(), player_figures(it, it)))
                 .collect(),
-            servers: self.server_figures(servers, last_second),
+            servers: self.server_figures(servers, last_second, &traced),
             seconds: self.second_figures(plan.duration_s.ceil() as usize),
             ..Report::default()
         };
-        verdicts::judge(&mut report, &honest, &plan, &self.record_errors);
+        let worst_server = self.worst_server_after_grace(&plan, None);
+        verdicts::judge(&mut report, (&honest, worst_server), &plan, &self.record_errors);
         report
+    }
+
+    fn honest_and_everyone(&self, plan: &Plan) -> (Players, Players) {
+        let (mut honest, mut everyone) = (Players::default(), Players::default());
+        for (players, (_, is_honest)) in self.populations.iter().zip(&plan.populations) {
+            everyone.merge(players);
+            if *is_honest {
+                honest.merge(players);
+            }
+        }
+        (honest, everyone)
     }
 
     fn offline_figures(&self) -> OfflineFigures {
@@ -111,6 +125,7 @@ impl Tally {
             moves_while_all_were_short: servers.moves_while_all_were_short.get(&index).copied(),
             bystanders_on_time_share: impact.bystanders.share(),
             recovered_on_time_share: impact.recovery.share(),
+            worst_server_after_10_s_on_time_share: self.worst_server_after_grace(plan, Some(index)),
             store: (impact.store_away.0.is_some() || impact.held_logins.healthy > 0).then(|| {
                 super::StoreFigures {
                     away_ms: impact.store_away.0.map(|away| away.as_secs_f64() * 1e3),
@@ -124,7 +139,14 @@ impl Tally {
         figures.collect()
     }
 
-    fn server_figures(&self, servers: &ServerSide, last_second: usize) -> Vec<ServerFigures> {
+    fn server_figures(
+        &self,
+        servers: &ServerSide,
+        last_second: usize,
+        traced: &[TracedInput],
+    ) -> Vec<ServerFigures> {
+        let late_at =
+            |id| traced.iter().filter(move |it| it.server == Some(id) && it.cause.is_some());
         let figures = self.servers.iter().map(|(&id, row)| ServerFigures {
             id,
             sessions: row.sessions.get(last_second).copied().unwrap_or(0),
@@ -132,6 +154,10 @@ impl Tally {
             generator_late_share: row.sent_late as f64 / row.timely.healthy.max(1) as f64,
             pause_max_ms: row.pause_max.ms(),
             cpu_s: servers.cpu_s_by_server.get(&id).copied(),
+            punctual_on_time_share: row.punctual.share(),
+            late_sampled: late_at(id).count() as u64,
+            late_causes: stages::late_causes(late_at(id)),
+            time_shares: servers.time_shares.get(&id).copied(),
             inputs_applied: row.applied.clone(),
         });
         figures.collect()
@@ -148,7 +174,7 @@ impl Tally {
             inputs_applied: row.inputs_applied,
             corrections: row.corrections,
             on_time_share: row.timely.share(),
-            latency_ms: latency(&row.latency),
+            latency_ms: Latency::of(&row.latency),
             pause_max_ms: row.pause_max.ms(),
             busiest_over_mean_sessions: self.busiest_over_mean(second),
         });
@@ -191,15 +217,18 @@ fn player_figures(everyone: &Players, timed: &Players) -> PlayerFigures {
         innocents_quarantined: everyone.innocents_quarantined,
         on_time_share: timed.timely.share().unwrap_or(0.0),
         pause_max_ms_outside_faults: timed.pause_max.ms(),
-        latency_ms: latency(&timed.latency),
+        latency_ms: Latency::of(&timed.latency),
         join_ms: JoinWait { p99: waits.quantile_ms(0.99), max: waits.quantile_ms(1.0) },
         joins_refused: everyone.joins.refused,
     }
 }
 
-fn latency(spread: &Spread) -> Latency {
-    let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| spread.quantile_ms(share));
-    Latency { p50, p99, p999, max }
+impl Latency {
+    /// Its percentiles.
+    pub fn of(spread: &Spread) -> Latency {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| spread.quantile_ms(share));
+        Latency { p50, p99, p999, max }
+    }
 }
 
 fn worst<'a>(groups: impl Iterator<Item = &'a Timely>) -> f64 {

@@ -1,6 +1,8 @@
 //! The outcome of a run, as it is written to JSON. `docs/verdicts.md` defines each figure.
 
+mod bad_machines;
 mod figures;
+mod stages;
 mod table;
 mod verdicts;
 
@@ -11,6 +13,7 @@ use surefoot_check::Undecided;
 use surefoot_node::settings::Replies;
 
 use crate::scenario::{Action, Throttle};
+pub use stages::{Cause, SampleFigures, ServerTraces, Stage, StageFigures, TracedInput};
 pub use table::Table;
 pub use verdicts::percent;
 
@@ -74,6 +77,27 @@ pub struct ServerSide {
     /// For each throttle that left every server short but playing, by the fault's index: how many
     /// shards left a live server meanwhile.
     pub moves_while_all_were_short: BTreeMap<usize, u64>,
+    /// The traces that were collected from the servers.
+    #[serde(skip)]
+    pub traces: ServerTraces,
+    /// By the server's ID.
+    #[serde(default)]
+    pub time_shares: BTreeMap<u16, TimeShares>,
+}
+
+/// Where a server's workers' time went while inputs were timed. The shares add up to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimeShares {
+    /// Running in user space.
+    pub computing: f64,
+    /// Running in the kernel, chiefly to send and receive.
+    pub kernel: f64,
+    /// Handing batches to the journal's thread, and asleep while replies waited for a sync.
+    pub disk: f64,
+    /// Neither running nor asleep by choice: another thread or the host had the core.
+    pub waiting_for_core: f64,
+    /// Asleep by choice.
+    pub idle: f64,
 }
 
 /// The outcome of a run. It serializes to the report's JSON, and displays as a table.
@@ -118,6 +142,21 @@ pub struct Report {
     /// Everyone's sessions and states, and the honest players' inputs.
     #[serde(flatten)]
     pub players: PlayerFigures,
+    /// On a fleet, the share on time of the inputs whose generator's machine was well.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub punctual_on_time_share: Option<f64>,
+    /// How many of all timed inputs those are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub punctual_input_share: Option<f64>,
+    /// The sample of inputs that was traced.
+    #[serde(default)]
+    pub sample: SampleFigures,
+    /// Where their time went.
+    #[serde(default)]
+    pub stages_ms: BTreeMap<Stage, StageFigures>,
+    /// Each cause's share of the late ones.
+    #[serde(default)]
+    pub late_causes: BTreeMap<Cause, f64>,
     /// The lowest share on time at any one server.
     pub worst_server_on_time_share: f64,
     /// The lowest share on time in any one second.
@@ -178,7 +217,7 @@ pub struct Report {
 /// One part of one promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
-    /// `S1-S11`, `S12`, `T1` to `T6`, or `read-back`.
+    /// `S1-S11`, `S12`, `T1` to `T7`, or `read-back`.
     pub promise: String,
     /// Whether it was kept.
     pub held: bool,
@@ -252,6 +291,18 @@ pub struct ServerFigures {
     pub pause_max_ms: f64,
     /// Its user and kernel time, if that was measured.
     pub cpu_s: Option<f64>,
+    /// See [`Report::punctual_on_time_share`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub punctual_on_time_share: Option<f64>,
+    /// How many of its inputs in the sample were late.
+    #[serde(default)]
+    pub late_sampled: u64,
+    /// Each cause's share of those.
+    #[serde(default)]
+    pub late_causes: BTreeMap<Cause, f64>,
+    /// `None` if that was not measured.
+    #[serde(default)]
+    pub time_shares: Option<TimeShares>,
     /// For each second, how many inputs its replies first showed as applied.
     pub inputs_applied: Vec<u64>,
 }
@@ -347,6 +398,10 @@ pub struct FaultFigures {
     /// The victims' share on time, from 3 s to 10 s after it. For a throttle, everyone's, in the
     /// 2 s after its time to recover is up.
     pub recovered_on_time_share: Option<f64>,
+    /// If it made a machine bad: the lowest share on time at any server, from 10 s after it began
+    /// until it ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worst_server_after_10_s_on_time_share: Option<f64>,
     /// What it did to logins, if it sent the player store away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreFigures>,

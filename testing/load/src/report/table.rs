@@ -1,11 +1,13 @@
 //! A report as tables and plain text, for people.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
+use strum::VariantArray;
 use surefoot_node::settings::Replies;
 
 use super::verdicts::percent;
-use super::{PlayerFigures, Report, Verdict};
+use super::{Cause, PlayerFigures, Report, StageFigures, TimeShares, Verdict};
 
 /// Figures that are already formatted. It displays as aligned text.
 pub struct Table {
@@ -19,6 +21,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "scenario {}, seed {}\n", self.scenario, self.seed)?;
         write!(f, "{}{}{}", self.players_table(), self.servers_table(), self.faults_table())?;
+        write!(f, "{}{}{}", self.stages_table(), self.causes_table(), self.time_table())?;
         self.write_store_outages(f)?;
         self.write_costs(f)?;
         for verdict in &self.verdicts {
@@ -68,6 +71,41 @@ impl Report {
             ]
         });
         Table::new("server|sessions|on time|pause ms|CPU s", rows.collect())
+    }
+
+    /// A row for each stage of the traced inputs, and one for their whole latency.
+    pub fn stages_table(&self) -> Table {
+        let whole = (self.sample.traced > 0).then_some(("latency", &self.sample.latency_ms));
+        let stages = self.stages_ms.iter().map(|(stage, it)| (stage.into(), it));
+        let rows = stages.chain(whole).map(|(name, it): (&str, &StageFigures)| {
+            named(name, [it.p50, it.p99, it.mean, it.late_mean].map(|ms| format!("{ms:.2}")))
+        });
+        Table::new("stage|p50 ms|p99|mean|mean if late", rows.collect())
+    }
+
+    /// Why sampled inputs were late: a row for each server that had any, and one for all.
+    pub fn causes_table(&self) -> Table {
+        let row = |name: &str, late: u64, causes: &BTreeMap<Cause, f64>| {
+            let share = |cause| causes.get(cause).map_or("-".into(), |it| whole_percent(*it));
+            let shares = Cause::VARIANTS.iter().map(share);
+            (late > 0).then(|| named(name, [late.to_string()].into_iter().chain(shares)))
+        };
+        let servers = self.servers.iter();
+        let rows = servers.map(|it| row(&it.id.to_string(), it.late_sampled, &it.late_causes));
+        let rows = rows.chain([row("overall", self.sample.late, &self.late_causes)]);
+        let causes = Vec::from_iter(Cause::VARIANTS.iter().map(<&str>::from));
+        Table::new(&format!("server|late in sample|{}", causes.join("|")), rows.flatten().collect())
+    }
+
+    /// Where each server's workers' time went.
+    pub fn time_table(&self) -> Table {
+        let rows = self.servers.iter().filter_map(|server| {
+            let TimeShares { computing, kernel, disk, waiting_for_core, idle } =
+                server.time_shares?;
+            let shares = [computing, kernel, disk, waiting_for_core, idle];
+            Some(named(&server.id.to_string(), shares.map(whole_percent)))
+        });
+        Table::new("server|computing|kernel|disk|waiting for a core|idle", rows.collect())
     }
 
     /// A row for each fault.
@@ -121,6 +159,13 @@ impl Report {
         if self.data_plane_cores > 0 {
             writeln!(f, "data plane: {} cores", self.data_plane_cores)?;
         }
+        if let Some((share, of_all)) = self.punctual_on_time_share.zip(self.punctual_input_share) {
+            let (share, of_all) = (percent(share), percent(of_all));
+            writeln!(
+                f,
+                "{of_all} of inputs came from a generator that was well; {share} of those were on time"
+            )?;
+        }
         let moves = self.moves.iter().filter(|(_, count)| **count > 0);
         let moves: Vec<_> = moves.map(|(cause, count)| format!("{count} by {cause}")).collect();
         if !moves.is_empty() {
@@ -145,6 +190,14 @@ impl Report {
             joins.p99, joins.max, self.busiest_over_mean_sessions,
         )
     }
+}
+
+fn named(name: &str, cells: impl IntoIterator<Item = String>) -> Vec<String> {
+    [name.into()].into_iter().chain(cells).collect()
+}
+
+fn whole_percent(share: f64) -> String {
+    format!("{:.0}%", 100.0 * share)
 }
 
 fn row(name: &str, players: &PlayerFigures) -> Vec<String> {

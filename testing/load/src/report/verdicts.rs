@@ -1,5 +1,6 @@
 //! The promises, and whether a run kept them.
 
+use super::bad_machines::GRACE;
 use super::figures::ratio;
 use super::{FaultFigures, OfflineFigures, Replay, Report, Rigour, Verdict};
 use crate::scenario::{CRASH_SPACING, Throttle};
@@ -18,12 +19,18 @@ struct Judge {
     verdicts: Vec<Verdict>,
 }
 
-/// Fills in the report's verdicts, warnings, failures and `passed`.
-pub(super) fn judge(report: &mut Report, honest: &Players, plan: &Plan, record_errors: &[String]) {
+/// Fills in the report's verdicts, warnings, failures and `passed`. `worst_server` is the lowest share on
+/// time at any server, without the first seconds of each bad machine.
+pub(super) fn judge(
+    report: &mut Report,
+    (honest, worst_server): (&Players, Option<f64>),
+    plan: &Plan,
+    record_errors: &[String],
+) {
     let mut judge = Judge { rigour: report.rigour, verdicts: Vec::new() };
     judge.safety(report);
     judge.offline_players(report.offline_players, plan);
-    judge.steady_play(report, honest);
+    judge.steady_play(report, honest, worst_server);
     report.faults.iter().for_each(|fault| judge.fault(fault));
     judge.joins(honest);
     let broken = judge.verdicts.iter().filter(|verdict| verdict.counts && !verdict.held);
@@ -64,6 +71,10 @@ fn warnings(report: &Report) -> Vec<String> {
         (
             report.digest_share > 0.0,
             format!("{} of states were confirmed only by a digest", percent(report.digest_share)),
+        ),
+        (
+            report.sample.inconsistent > 0,
+            format!("{} traced inputs' stages exceed their latency", report.sample.inconsistent),
         ),
         (report.reads_failed > 0, format!("the API did not answer {} reads", report.reads_failed)),
         (
@@ -144,10 +155,16 @@ impl Judge {
         }
     }
 
-    fn steady_play(&mut self, report: &Report, honest: &Players) {
+    fn steady_play(&mut self, report: &Report, honest: &Players, worst_server: Option<f64>) {
         if honest.timely.healthy > 0 {
             self.on_time("T1", report.players.on_time_share, "overall");
-            self.on_time("T1", report.worst_server_on_time_share, "at the worst server");
+            if !report.faults.iter().any(|it| it.action.degrades()) {
+                self.on_time("T1", report.worst_server_on_time_share, "at the worst server");
+            } else if let Some(share) = worst_server {
+                let whose =
+                    format!("at the worst server, but for {GRACE:?} after each machine went bad");
+                self.on_time("T1", share, &whose);
+            }
         }
         let clean = &honest.clean;
         if clean.replies_due > 0 {
@@ -178,6 +195,8 @@ impl Judge {
             return;
         } else if let Some(throttle) = fault.throttle {
             return self.throttle(fault, throttle);
+        } else if fault.action.degrades() {
+            return self.bad_machine(fault);
         }
         let pause = fault.pause_max_ms;
         let finding = format!("worst pause across `{id}` {pause:.0} ms (at most 2000)");
@@ -200,6 +219,17 @@ impl Judge {
                 percent(share)
             );
             self.rule("T5", Rigour::SafetyAndPause, share >= PROMPT_JOIN_SHARE, finding);
+        }
+    }
+
+    /// Its players stay healthy, so T1 and T2 have judged their inputs and their pauses too.
+    fn bad_machine(&mut self, fault: &FaultFigures) {
+        if let Some(share) = fault.worst_server_after_10_s_on_time_share {
+            self.on_time(
+                "T7",
+                share,
+                &format!("at the worst server, from {GRACE:?} into `{}`", fault.id),
+            );
         }
     }
 

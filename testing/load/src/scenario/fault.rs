@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use surefoot_game::fixed::Rng;
 
 use super::value::{Span, seconds};
 use crate::stage::RECOVERY;
@@ -13,6 +14,8 @@ const LEAST_SHARE_TO_PLAY_ON: f64 = 0.75;
 /// T6: with less, it has this long to recover.
 const SLOW_RECOVERY: Duration = Duration::from_secs(5);
 const DEFAULT_QUEUE: Span = Span::exactly(300.0);
+/// A `slow` server loses its cores for a part of each such slice, which is too short to be a stall.
+const SLICE_MS: f64 = 2.0;
 
 /// One fault.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -48,10 +51,16 @@ pub struct Fault {
     pub by_s: Option<i32>,
     /// What a `throttle` limits: see [`Fault::throttle`].
     pub resource: Option<Resource>,
-    /// How much of it is left.
+    /// How much of it is left, or how much of each core a `slow` server has.
     pub share: Option<f64>,
     /// The longest wait in a throttled link's queue.
     pub queue_ms: Option<Span>,
+    /// How long each stop of `stalls` lasts: see [`Fault::hiccups`].
+    pub stall_ms: Option<Span>,
+    /// How long each hold-up of `jitter` lasts.
+    pub delay_ms: Option<Span>,
+    /// From the start of one of those to the start of the next.
+    pub every_s: Option<Span>,
     /// Overrides the guess of [`super::Scenario::may_stall`].
     pub expect: Option<Expect>,
 }
@@ -94,6 +103,19 @@ pub enum Action {
     ClockStep,
     /// The server gets only a share of the network or the CPU that it has been using.
     Throttle,
+    /// The server is stopped again and again.
+    Stalls,
+    /// The server has only a share of each of its cores.
+    Slow,
+    /// All the datagrams that the server sends and receives are held up now and then.
+    Jitter,
+}
+
+impl Action {
+    /// Whether it makes a machine bad, but leaves it working. No input is excused for that.
+    pub fn degrades(self) -> bool {
+        matches!(self, Action::Stalls | Action::Slow | Action::Jitter)
+    }
 }
 
 /// What a throttle limits.
@@ -239,6 +261,9 @@ impl Fault {
             resource: None,
             share: None,
             queue_ms: None,
+            stall_ms: None,
+            delay_ms: None,
+            every_s: None,
             expect: None,
         }
     }
@@ -263,6 +288,23 @@ impl Fault {
     pub fn throttle(&self) -> Option<Throttle> {
         let queue = seconds(self.queue_ms.unwrap_or(DEFAULT_QUEUE).low / 1e3);
         Some(Throttle { resource: self.resource?, share: self.share?, queue })
+    }
+
+    /// If it [degrades](Action::degrades) a machine: how long each hiccup lasts, and the calm after it.
+    pub fn hiccups(&self, seed: u64) -> Option<impl Iterator<Item = [Duration; 2]> + use<>> {
+        let (lasts_ms, every_s) = match self.action {
+            Action::Stalls => (self.stall_ms?, self.every_s?),
+            Action::Jitter => (self.delay_ms?, self.every_s?),
+            Action::Slow => {
+                (Span::exactly((1.0 - self.share?) * SLICE_MS), Span::exactly(SLICE_MS / 1e3))
+            }
+            _ => return None,
+        };
+        let mut rng = Rng::new(seed);
+        Some(std::iter::repeat_with(move || {
+            let lasts = lasts_ms.millis(&mut rng);
+            [lasts, every_s.seconds(&mut rng).saturating_sub(lasts)]
+        }))
     }
 
     /// Whether it takes a machine away without warning.

@@ -164,10 +164,11 @@ impl Scenario {
                     && !(other.id == fault.id || follows(fault, other) || follows(other, fault))
             }
         };
-        let spares_servers = matches!(
-            fault.action,
-            Action::Add | Action::ClockStep | Action::CoordinatorOutage | Action::Throttle
-        );
+        let spares_servers = fault.action.degrades()
+            || matches!(
+                fault.action,
+                Action::Add | Action::ClockStep | Action::CoordinatorOutage | Action::Throttle
+            );
         fault.target == Target::All && !spares_servers
             || matches!(fault.action, Action::Resume | Action::AcceptLoss)
             || self.faults.iter().any(|it| follows(fault, it) && self.may_stall(it))

@@ -1,12 +1,13 @@
 //! From TOML to a [`Scenario`], or to an error that names the key and the line.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use surefoot_game::fixed::Rng;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
-use super::{Action, CLEAN, Ids, Population, Scenario, Span};
+use super::{Action, CLEAN, Fault, Ids, Population, Resource, Scenario, Span, Target};
 
 /// What is wrong with a scenario.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +51,8 @@ impl FromStr for Scenario {
         check_populations(&scenario, &source)?;
         check_references(&scenario, &source)?;
         check_fault_keys(&scenario, &source)?;
-        scenario.faults.sort_by_key(super::Fault::at);
+        check_hiccups(&scenario, &source)?;
+        scenario.faults.sort_by_key(Fault::at);
         Ok(scenario)
     }
 }
@@ -127,7 +129,7 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
     }
     let for_store = [Action::Kill, Action::Pause, Action::Partition, Action::Restart];
     for (index, fault) in scenario.faults.iter().enumerate() {
-        if fault.action == Action::Promote && fault.target != super::Target::default() {
+        if fault.action == Action::Promote && fault.target != Target::default() {
             return Err(source.error("fault", index, "target", "`promote` takes none".into()));
         }
         if scenario.hits_store(fault) && !for_store.contains(&fault.action) {
@@ -135,7 +137,7 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
             return Err(source.error("fault", index, "action", problem.into()));
         }
         let for_zone = [Action::Kill, Action::Pause, Action::Partition];
-        if fault.target == super::Target::Zone && !for_zone.contains(&fault.action) {
+        if fault.target == Target::Zone && !for_zone.contains(&fault.action) {
             let problem = "a zone can be hit by kill, pause and partition";
             return Err(source.error("fault", index, "action", problem.into()));
         }
@@ -180,13 +182,59 @@ fn check_fault_keys(scenario: &Scenario, source: &Source) -> Result<(), Scenario
             (it.down_s.is_some() && it.up_s.is_none(), "down_s", "needs `up_s`"),
             (it.up_s.is_some() && it.down_s.is_none(), "up_s", "needs `down_s`"),
             (is_throttle != it.resource.is_some(), "resource", only),
-            (is_throttle != it.share.is_some(), "share", only),
+            (
+                (is_throttle || it.action == Action::Slow) != it.share.is_some(),
+                "share",
+                "a `throttle` and `slow` need it, and no other action takes it",
+            ),
             (it.share.is_some_and(|it| !it.is_normal() || it < 0.0), "share", "must be above 0"),
             (!is_throttle && it.queue_ms.is_some(), "queue_ms", "only a `throttle` takes it"),
             (is_throttle && it.at().is_zero(), "at_s", "nothing has been used by then"),
             (is_throttle && it.for_s.is_none(), "for_s", "a `throttle` must end"),
             (recovered >= Some(scenario.duration()), "for_s", "the run is over before it recovers"),
             (overlaps, "at_s", "another `throttle` limits this resource at the same time"),
+        ];
+        if let Some((_, key, problem)) = rules.into_iter().find(|(broken, ..)| *broken) {
+            return Err(source.error("fault", index, key, problem.into()));
+        }
+    }
+    Ok(())
+}
+
+fn check_hiccups(scenario: &Scenario, source: &Source) -> Result<(), ScenarioError> {
+    let end = |it: &Fault| it.lasts().map_or(Duration::MAX, |lasts| it.at() + lasts);
+    for (index, it) in scenario.faults.iter().enumerate() {
+        let [is_stalls, is_jitter] = [Action::Stalls, Action::Jitter].map(|kind| it.action == kind);
+        let lasts_ms = it.stall_ms.or(it.delay_ms).map_or(0.0, |span| span.high);
+        let meets_throttle = scenario.faults.iter().any(|other| {
+            let is_of_a_link = other.resource.is_some_and(|it| it != Resource::Cpu);
+            is_of_a_link && other.at() < end(it) && it.at() < end(other)
+        });
+        let misses_servers = matches!(it.target, Target::Relay | Target::View);
+        let rules = [
+            (
+                is_stalls != it.stall_ms.is_some(),
+                "stall_ms",
+                "`stalls` needs it, and no other action takes it",
+            ),
+            (
+                is_jitter != it.delay_ms.is_some(),
+                "delay_ms",
+                "`jitter` needs it, and no other action takes it",
+            ),
+            (
+                (is_stalls || is_jitter) != it.every_s.is_some(),
+                "every_s",
+                "`stalls` and `jitter` need it, and no other action takes it",
+            ),
+            (
+                it.every_s.is_some_and(|every| 1e3 * every.low <= lasts_ms),
+                "every_s",
+                "must be longer than the longest stall or delay",
+            ),
+            (it.action == Action::Slow && it.share >= Some(1.0), "share", "must be below 1"),
+            (is_jitter && meets_throttle, "at_s", "a `throttle` limits a link at the same time"),
+            (it.action.degrades() && misses_servers, "target", "this action hits only servers"),
         ];
         if let Some((_, key, problem)) = rules.into_iter().find(|(broken, ..)| *broken) {
             return Err(source.error("fault", index, key, problem.into()));

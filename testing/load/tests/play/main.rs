@@ -1,5 +1,6 @@
 //! The crowd against real workers, in memory and on a made-up clock.
 
+mod bad_machines;
 mod cheats;
 mod files;
 mod judging;

@@ -175,7 +175,8 @@ impl Rig {
             if self.scenario.faults.get(struck).is_some_and(|fault| now >= fault.at().into()) {
                 let hit = Hit { servers: vec![ServerId(struck as u16)], ..Hit::default() };
                 crowds.iter_mut().for_each(|crowd| crowd.fault_hit(now, struck, &hit));
-                if self.scenario.faults[struck].throttle().is_none() {
+                let fault = &self.scenario.faults[struck];
+                if fault.throttle().is_none() && !fault.action.degrades() {
                     world.servers.remove(&(struck as u16));
                 }
                 struck += 1;

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::incident::{Call, Incident};
 use crate::replica::local::Stepper;
 use crate::serve::local_session::LocalSession;
+use crate::trace::is_traced;
 
 pub(in crate::serve) struct Player<'a, G: Game> {
     pub stepper: Stepper<'a, G>,
@@ -35,6 +36,10 @@ impl<G: Game> Player<'_, G> {
         let Some(blocks) = self.stepper.step(self.cx, input)? else { return Ok(false) };
         if self.stepper.world_updates(&self.cx.env.game) != world_updates {
             self.local.hot.note_unpredictable(self.stepper.session.tick);
+        }
+        let (id, tick) = (self.stepper.session.id, self.stepper.session.tick);
+        if is_traced(id, tick) && input.is_some() {
+            self.cx.io.traced.add((id, self.stepper.slot), tick, self.stepper.log_end().0);
         }
         self.note_step(blocks).map(|()| true)
     }

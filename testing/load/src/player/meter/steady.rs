@@ -2,7 +2,8 @@
 //! of its own. Nearly all of a [`Meter`]'s questions about its inputs have known answers.
 
 use surefoot_client::Steady;
-use surefoot_game::{Tick, Time};
+use surefoot_game::{SessionId, Tick, Time};
+use surefoot_node::trace::is_traced;
 
 use super::{DISTURBING_NS, Meter, ON_TIME_NS, Pending, RECOVERY_JUDGED_FOR, Wound};
 use crate::NEVER;
@@ -110,8 +111,14 @@ impl SteadyMeter {
 
     /// Such a state has applied the inputs after `confirmed`, up to `tick`.
     #[inline(always)]
-    pub fn heard(&mut self, now: Time, (confirmed, tick): (Tick, Tick), books: &mut Books) {
-        let Tally { populations, seconds, faults, .. } = &mut books.tally;
+    pub fn heard(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        (confirmed, tick): (Tick, Tick),
+        books: &mut Books,
+    ) {
+        let Tally { populations, seconds, faults, sample, .. } = &mut books.tally;
         let (players, mut timed) = (&mut populations[self.population as usize], false);
         let horizon = books.strikes.last().map_or(Time(0), |strike| strike.horizon);
         for tick in (confirmed.0 + 1..tick.0 + 1).map(Tick) {
@@ -126,6 +133,9 @@ impl SteadyMeter {
             if timed {
                 players.clean.replies_due += u64::from(input.wants_reply);
                 input.count(input.latency_ns(), players, second, &mut self.served);
+                if is_traced(session, tick) {
+                    input.trace(session, true, &self.served, &books.tracer, sample);
+                }
             }
             if timed && input.scheduled < self.recovery.1 {
                 faults[self.recovery.0].recovery.count(input.latency_ns() <= ON_TIME_NS);
