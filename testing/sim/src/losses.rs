@@ -7,10 +7,12 @@ use std::ops::Range;
 use surefoot_game::{Era, MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
 use surefoot_node::map::{Incarnation, Peer, Placement, Proposal, ReplicaSet, ServerId, WorkerId};
+use surefoot_node::outbox::Outbox;
 use surefoot_wire::ShardId;
 
 use crate::fault::Fault;
 use crate::plan::Story;
+use crate::server::Server;
 use crate::world::World;
 
 /// The crowd has none of these. They all fit in one page of an export.
@@ -180,9 +182,34 @@ impl<G: Playtest> World<G> {
     }
 
     /// Whether an operator can truly say that the disks are the latest, and they have no gaps.
-    pub fn may_resume(&self, set: &ReplicaSet) -> bool {
-        set.is_covered_by(|it| self.has_kept_all(it))
+    pub fn may_resume(&mut self, shard: ShardId, set: &ReplicaSet) -> bool {
+        let mut stragglers = set.followers.clone();
+        stragglers.retain(|it| self.ended_as_straggler(shard, set, *it));
+        set.is_covered_by(|it| self.has_kept_all(it) && !stragglers.contains(&it))
             && !set.members().any(|it| covers(&self.losses.put_back_through, it))
+    }
+
+    /// Whether a follower's process ended before it had the set's epoch. Its disk cannot be told from an
+    /// old one, so `resume` refuses it. Only a leader that wants three followers names such a one.
+    fn ended_as_straggler(&mut self, shard: ShardId, set: &ReplicaSet, follower: Peer) -> bool {
+        if self.plan.settings.followers < 3 || self.is_running(follower) {
+            return false;
+        }
+        let (now, mut out) = (self.now, Outbox::default());
+        let Server { clock, process: Some(process), .. } = self.server(follower.worker.server)
+        else {
+            return false;
+        };
+        let worker = &mut process.threads[usize::from(follower.worker.index)].worker;
+        worker.handle_request(
+            clock.read(now),
+            RequestId(0),
+            Request::LogPosition { shard },
+            &mut out,
+        );
+        out.responses.iter().any(|(_, response)| {
+            matches!(response, Response::LogPosition(at) if at.is_none_or(|(epoch, _)| epoch < set.epoch))
+        })
     }
 
     fn has_kept_all(&self, member: Peer) -> bool {
