@@ -124,7 +124,7 @@ impl Suite {
             ],
             Suite::Zones => vec![each(ZONE_FAULTS, "", &format!("{IN_ZONES} {}", percent(100)))],
             Suite::TwoCrashes => {
-                let flags = format!("{ON_FOUR} --generators 12 {}", percent(150));
+                let flags = format!("{ON_FOUR} --generators 12 {}", percent(100));
                 let in_patch = |moment| Trial {
                     name: format!("patch-pair-{moment}"),
                     scenario: "",
