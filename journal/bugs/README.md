@@ -232,8 +232,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
 | [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
 | [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Open |
-| [`view-keeps-undone-upgrade`](view-keeps-undone-upgrade.md) | Open |
-| [`old-backend-cannot-read`](old-backend-cannot-read.md) | Open |
+| [`view-keeps-undone-upgrade`](view-keeps-undone-upgrade.md) | Mended |
+| [`old-backend-cannot-read`](old-backend-cannot-read.md) | Mended |
 
 ### Broken promises of time
 

@@ -1,6 +1,8 @@
 # `old-backend-cannot-read`
 
-Open. After the upgrade, a backend that was built with the `AdminClient` of `9f52cbd2` cannot read some players. It says "cannot reach the cluster", and one such player fails a whole `players` call.
+Mended, by retiring it: an upgrade now starts from the release before, so no later release meets the programs of `9f52cbd2`. It stays in `5205a21d`.
+
+After the upgrade, a backend that was built with the `AdminClient` of `9f52cbd2` cannot read some players. It says "cannot reach the cluster", and one such player fails a whole `players` call.
 
 A tester, a model, found it with real processes. It takes plain use: a command for an offline player, and a restart of the whole cluster.
 
@@ -26,10 +28,8 @@ A program that follows the guides of `9f52cbd2` should keep working, its clients
 
 Leave `crossings` and `erased` out of a read unless it asks for them, as today's `AdminClient` would. An export must keep both. Let the client ignore unknown fields of answers, except for a backup, and unknown conditions. None of this has been tried.
 
-## Test
+## Retired
 
-`a_read_lists_commands_only_under_keys_that_the_earlier_releases_client_takes`, in `testing/end-to-end/server/earlier_release.rs`, is expected to fail. It shows `erased`, and holds the read against the old client's list of fields.
+Its test, which was expected to fail, is deleted with the code that talked to that release. The changelog of that upgrade has the step: rebuild the backend first.
 
-## Meanwhile
-
-Rebuild your backend with the new release before you upgrade the servers, as the changelog says.
+The cause remains: `AdminClient` refuses a field of a player that it does not know. A release that adds one to a read will bring this back.

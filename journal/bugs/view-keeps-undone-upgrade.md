@@ -1,6 +1,8 @@
 # `view-keeps-undone-upgrade`
 
-Open. If the whole site is put back to before the patch that upgraded it from `9f52cbd2`, a view server that runs on neither serves views nor exits. Players see nobody.
+Mended, by retiring it: an upgrade now starts from the release before, so no later release meets the programs of `9f52cbd2`. It stays in `5205a21d`.
+
+If the whole site is put back to before the patch that upgraded it from `9f52cbd2`, a view server that runs on neither serves views nor exits. Players see nobody.
 
 ## How it shows
 
@@ -14,10 +16,6 @@ A view server goes back to fewer patches only if a server confirms them with the
 
 None is known that does not guess. The view server could exit after a long silence of its own origin. But its supervisor would then start it afresh, perhaps as the old build, beside a server that has only missed the upgrade.
 
-## Tests
+## Retired
 
-`a_view_server_ends_once_the_site_is_put_back_to_before_the_upgrade`, in `testing/end-to-end/server/earlier_release.rs`, is expected to fail.
-
-## Meanwhile
-
-Restart the view servers with the old build after you have put the site back.
+Its test, which was expected to fail, is deleted with the code that talked to that release. A view server of this release no longer follows the servers of `9f52cbd2` at all.

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Digest, Identity};
 use surefoot_types::incident::Incident;
-use surefoot_types::map::{Cluster, ReleaseMark, ServerId};
+use surefoot_types::map::{Cluster, ReleaseMark};
 
 use crate::Coordinator;
 use crate::keys::{ADMITTED, ADOPTED, BUILD, CLUSTER};
@@ -90,11 +90,6 @@ impl ClusterRecord {
             Stage::SwitchedFrom(game) => *game,
             _ => self.cluster.game,
         }
-    }
-
-    /// Whether the last `patch` was of a release of Surefoot that cannot read what this one saves.
-    pub fn is_from_earlier_release(&self) -> bool {
-        self.patch.as_ref().is_some_and(|it| it.last_open.is_none())
     }
 
     /// The cluster with the game that it was founded with.
@@ -202,21 +197,6 @@ impl Coordinator {
     pub fn planned_quarantine(&self) -> Result<(String, Vec<Incident>)> {
         let entry = self.kv.get(&BUILD.key("quarantine"));
         Ok(entry.map(|it| serde_json::from_str(&it.value)).transpose()?.unwrap_or_default())
-    }
-
-    /// Keeps the servers that the patch to `release` must drain again, in case it is run anew.
-    pub fn plan_drains(&self, release: &str, servers: &[ServerId]) -> Result<()> {
-        if self.planned_drains(release)? == servers {
-            return Ok(());
-        }
-        self.set(BUILD.key("drains"), &(release, servers))
-    }
-
-    /// Those that were kept for this release.
-    pub fn planned_drains(&self, release: &str) -> Result<Vec<ServerId>> {
-        let Some(entry) = self.kv.get(&BUILD.key("drains")) else { return Ok(Vec::new()) };
-        let (planned_for, servers): (String, _) = serde_json::from_str(&entry.value)?;
-        Ok(if planned_for == release { servers } else { Vec::new() })
     }
 
     /// Notes that `ours` is the first build to serve in this cluster, unless another was.

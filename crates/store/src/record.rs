@@ -34,13 +34,4 @@ impl OwnerRecord {
         let former_games = games.filter(|it| *it != cluster.game).collect();
         OwnerRecord { cluster, history: GameHistory { former_games, stamp } }
     }
-
-    /// The same, for an assignment that does not say how many patches it follows. It always holds,
-    /// as it did in its own release, and takes the stamp of the record that it replaces.
-    pub fn overruled(last: Option<OwnerRecord>, assignment: &Assignment) -> OwnerRecord {
-        let own = last.as_ref().filter(|it| it.cluster.id == assignment.to.id);
-        let (era, patches) =
-            own.map(|it| it.history.stamp).unwrap_or_default().max((assignment.era, 0));
-        OwnerRecord::following(last, &Assignment { era, patches, ..assignment.clone() })
-    }
 }

@@ -12,7 +12,6 @@ mod crowd;
 #[path = "../../../crates/store/tests/stores/database.rs"]
 #[allow(dead_code, reason = "the store's own tests use the rest")]
 mod database;
-mod earlier_release;
 mod eras;
 #[path = "../../../crates/coordinator/tests/kv/etcd_cluster.rs"]
 #[allow(dead_code, reason = "the coordinator's own tests use the rest")]

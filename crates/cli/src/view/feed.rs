@@ -113,14 +113,7 @@ impl Feed {
 
     async fn served_game(&self, server: &str) -> reqwest::Result<ServedGame> {
         let request = self.get(server, GAME_PATH).query(&self.builds);
-        let answer = request.send().await?.error_for_status()?;
-        let is_named = Origin::of(answer.headers()).is_some();
-        let mut game: ServedGame = answer.json().await?;
-        // Only its count of patches can tell whether an earlier release has come back.
-        if let Some(ours) = self.board.bearings.lock().origin.filter(|_| !is_named) {
-            (game.cluster, game.patched_to) = (ours.cluster, ours.patched_to);
-        }
-        Ok(game)
+        request.send().await?.error_for_status()?.json().await
     }
 
     async fn may_follow(&self, server: &str, theirs: Origin, is_seed: bool) -> bool {
@@ -335,7 +328,6 @@ impl Feed {
         let request = request.headers(origin.expect("it has joined")).query(&asker);
         let answer = request.send().await.and_then(Response::error_for_status);
         let answer = answer.map_err(reqwest::Error::without_url)?;
-        ensure!(Origin::of(answer.headers()).is_some(), "it runs an earlier release");
         let bytes = answer.bytes().await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok((asked_at, bytes))

@@ -39,7 +39,7 @@ pub struct Progress {
     pub staged: Vec<String>,
     /// Whether the world is closed, and any version of the game could read this server's disks.
     pub is_settled: bool,
-    /// Whether it has [`RESIDENTS_PATH`]. The servers of `9f52cbd2` do not.
+    /// True since `5205a21d`. `patch` refuses a server that does not say so.
     #[serde(default)]
     pub lists_residents: bool,
 }
@@ -47,10 +47,7 @@ pub struct Progress {
 /// While the world is closed for a switch, to ask is also what makes the workers settle their disks.
 pub async fn progress(State(hub): Shared) -> Json<Progress> {
     let record = hub.coordinator.cluster_record();
-    // An earlier release's `patch --unstaged` has asked nobody. It gives up, and opens the world again.
-    let is_closed = record.as_ref().is_some_and(|it| {
-        matches!(it.stage(), Stage::ClosedFor(_)) && !it.is_from_earlier_release()
-    });
+    let is_closed = record.as_ref().is_some_and(|it| matches!(it.stage(), Stage::ClosedFor(_)));
     let staged = record.as_ref().map(|it| usable_releases(&hub, it)).unwrap_or_default();
     let is_settled =
         is_closed && !join_all(hub.workers.iter().map(|it| it.settle())).await.contains(&false);

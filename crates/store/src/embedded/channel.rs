@@ -31,18 +31,11 @@ pub enum Call<'a> {
     Replace(Cow<'a, Replacement>),
     CountReaders(u64),
     CountVersions(u16),
-    ReadFacts {
-        cluster: u64,
-        after: u64,
-    },
+    ReadFacts { cluster: u64, after: u64 },
     AppendFacts(Cow<'a, Append>),
     GameHistory,
     Date,
     Events(EventsCall),
-    /// An `Assign` of the previous release, which ends before `patches`. Its commands still run
-    /// after an upgrade has been taken back.
-    #[serde(skip)]
-    AssignUnstamped(Assignment),
 }
 
 pub struct Channel(Box<TlsStream<TcpStream>>);
@@ -78,15 +71,10 @@ impl Channel {
     }
 
     pub async fn receive_call(&mut self) -> Result<Call<'static>> {
-        let mut bytes = self.receive_bytes().await?;
-        postcard::from_bytes(&bytes).or_else(|why| {
-            bytes.push(0);
-            let Ok(Call::Assign(assignment)) = postcard::from_bytes(&bytes) else {
-                tracing::warn!("cannot read a call, which may be of another release: {why}");
-                return Err(why.into());
-            };
-            Ok(Call::AssignUnstamped(assignment))
-        })
+        let call = postcard::from_bytes(&self.receive_bytes().await?);
+        Ok(call.inspect_err(|why| {
+            tracing::warn!("cannot read a call, which may be of another release: {why}")
+        })?)
     }
 
     async fn receive_bytes(&mut self) -> Result<Vec<u8>> {

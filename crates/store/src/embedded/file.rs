@@ -207,17 +207,13 @@ impl<'a> Changes<'a> {
         requests.iter().map(write).collect()
     }
 
-    pub fn assign(
-        &mut self,
-        assignment: &Assignment,
-        next_record: fn(Option<OwnerRecord>, &Assignment) -> OwnerRecord,
-    ) -> Result<Result<(), Failure>> {
+    pub fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         let Assignment { from, to, shards, era, .. } = assignment;
         let owner = read_cluster(&self.cluster)?.map(|cluster| cluster.id);
         if let Err(failure) = check_owner(*from, owner) {
             return Ok(Err(failure));
         }
-        let record = next_record(read_record(&self.cluster)?, assignment);
+        let record = OwnerRecord::following(read_record(&self.cluster)?, assignment);
         self.cluster.insert(FORMAT, &*serde_json::to_string(&record)?)?;
         if from.is_none() {
             (0..to.shards).try_for_each(|shard| self.set_serial(shard, Serial::default()))?;

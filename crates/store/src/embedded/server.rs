@@ -20,7 +20,6 @@ use super::channel::{Call, Channel};
 use super::file::{Changes, File};
 use super::tls::Identity;
 use crate::connection::within;
-use crate::record::OwnerRecord;
 
 /// How many connections may be proving themselves at once, and for how long each.
 const STRANGERS: usize = 256;
@@ -205,12 +204,7 @@ impl Server {
             }
             Call::Write(it) => channel.send(&commit(changes, move |to| to.write(&it)).await?).await,
             Call::Assign(it) => {
-                let assign = move |to: &mut Changes| to.assign(&it, OwnerRecord::following);
-                channel.send(&commit(changes, assign).await?).await
-            }
-            Call::AssignUnstamped(it) => {
-                let assign = move |to: &mut Changes| to.assign(&it, OwnerRecord::overruled);
-                channel.send(&commit(changes, assign).await?).await
+                channel.send(&commit(changes, move |to| to.assign(&it)).await?).await
             }
             Call::Replace(it) => {
                 channel.send(&commit(changes, move |to| to.replace(&it)).await?).await
@@ -257,43 +251,4 @@ async fn commit<T: Send + 'static>(
     });
     changes.send(change).await.ok().context("nothing more is committed")?;
     Ok(durable.await?)
-}
-
-#[cfg(test)]
-mod tests {
-    use surefoot_game::Era;
-    use surefoot_types::map::Cluster;
-    use surefoot_types::store::{Assignment, Description, Failure};
-    use surefoot_wire::ShardId;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn the_previous_releases_commands_can_still_name_a_game() {
-        let (dir, peers) = (tempfile::tempdir().unwrap(), [Secret([1; 32])]);
-        let (server, listener) =
-            (Server::open(dir.path(), &peers).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let address = listener.local_addr().unwrap().to_string();
-        std::thread::spawn(move || server.serve(listener));
-        let mut channel = Channel::connect(&address, &peers).await.unwrap();
-
-        // The last is a late word of this release's, which its stamp must still keep out.
-        for (version, patches, held) in [(1, Some(2), 1), (2, None, 2), (3, Some(1), 2)] {
-            let game = surefoot_game::Identity { version, ..<_>::default() };
-            let to = Cluster { id: 1, shards: 1, shard_key: [0; 16], game, world_seed: 0 };
-            let (from, shards, era) = ((version > 1).then_some(1), Vec::<ShardId>::new(), Era(0));
-            let sent = match patches {
-                Some(patches) => {
-                    let assignment = Assignment { from, to, shards, era, patches };
-                    channel.send(&Call::Assign(assignment)).await
-                }
-                None => channel.send(&(3_u8, from, to, shards, era)).await,
-            };
-            sent.unwrap();
-            assert_eq!(channel.receive::<Result<(), Failure>>().await.unwrap(), Ok(()));
-            channel.send(&Call::Describe).await.unwrap();
-            let found: Option<Description> = channel.receive().await.unwrap();
-            assert_eq!(found.unwrap().cluster.game.version, held);
-        }
-    }
 }

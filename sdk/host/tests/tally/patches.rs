@@ -135,9 +135,8 @@ fn disguise_as_old(server: SocketAddr) -> SocketAddr {
     address
 }
 
-/// Such a server passes nothing on to its next process, for which a restart stands here.
 #[test]
-fn a_patch_drains_a_server_of_the_previous_release_again() {
+fn a_patch_from_a_release_before_the_last_is_refused() {
     let mut world = World::new();
     let disguise = disguise_as_old(world.admin.status().unwrap().servers[3].member.admin);
     world.studio.restart(3, || {
@@ -151,17 +150,15 @@ fn a_patch_drains_a_server_of_the_previous_release_again() {
             it.is_ok_and(|it| it.is_protected() && it.servers[3].member.admin == disguise)
         })
     });
-    world.cli(&world.first, "drain 3", 0);
-    let next = world.build("-DVERSION=2");
-    world.patch(&next, &["--keep-closed"], 0);
-    world.studio.restart(3, || next.server());
-    let restarted = world.studio.client_of(3);
-    wait_until("it is back", || restarted.status().is_ok());
-    let report = world.patch(&next, &[], 0);
-    assert!(report.contains("Server 3 was being drained, and is again."), "{report}");
-    wait_until("it holds nothing, and takes nothing", || {
-        restarted.status().is_ok_and(|it| it.servers[3].loads[0].is_drained)
+    wait_until("it leads a shard", || {
+        let shards = world.admin.status().unwrap().shards;
+        shards.iter().any(|it| it.leader.is_some_and(|leader| leader.server.0 == 3))
     });
+    let report = world.patch(&world.build("-DVERSION=2"), &[], 1);
+    assert!(
+        report.contains("nothing was done") && report.contains("to 5205a21d first"),
+        "{report}"
+    );
 }
 
 #[test]

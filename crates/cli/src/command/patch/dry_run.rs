@@ -15,8 +15,7 @@ use surefoot_server::http::patch::RESIDENTS_PATH;
 use surefoot_store::Port;
 use surefoot_wire::ShardId;
 
-use super::fleet::{Fleet, Round};
-use crate::api::Subscription;
+use super::fleet::Fleet;
 use crate::command::tester::Tester;
 use crate::command::{show_progress, summary};
 
@@ -24,7 +23,6 @@ use crate::command::{show_progress, summary};
 const READERS: usize = 4;
 const ROWS_PER_READ: usize = 4_096;
 const STORE_ANSWERS_WITHIN: Duration = Duration::from_secs(15);
-const FRAMES_TRIED: usize = 5;
 
 #[derive(Default)]
 pub struct Findings {
@@ -47,15 +45,11 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, is_open: bool) -> Result<Fi
     let running = fleet.record()?.cluster;
     let patched = Cluster { game: game.identity(), ..running.clone() };
     let (mut findings, mut tester) = (Findings::default(), Tester::start(game.shared())?);
-    let (round, clusters) = (fleet.ask_all(), (&running, &patched));
-    let online = if is_open && !round.answers.values().all(|it| it.lists_residents) {
-        try_feeds(&mut findings, &mut tester, (fleet, &round), clusters)?
-    } else {
-        try_residents(&mut findings, &mut tester, fleet, clusters).context(match is_open {
-            true => "cannot try the online players",
-            false => "cannot try those who were online: patch back to the old build first",
-        })?
-    };
+    let online = try_residents(&mut findings, &mut tester, fleet, (&running, &patched));
+    let online = online.context(match is_open {
+        true => "cannot try the online players",
+        false => "cannot try those who were online: patch back to the old build first",
+    })?;
     let next_shard = AtomicU32::new(0);
     let read = || try_stored(game, fleet, &patched, &online, &next_shard);
     std::thread::scope(|scope| {
@@ -65,38 +59,6 @@ pub fn run<G: Game>(game: &Loaded<G>, fleet: &Fleet, is_open: bool) -> Result<Fi
         findings.failures.sort_by_key(|it| it.incident.session);
         Ok(findings)
     })
-}
-
-/// For the upgrade from `9f52cbd2`, whose servers show only the states of those who play.
-fn try_feeds<G: Game>(
-    findings: &mut Findings,
-    tester: &mut Tester<G>,
-    (fleet, round): (&Fleet, &Round),
-    (running, patched): (&Cluster, &Cluster),
-) -> Result<BTreeSet<SessionId>> {
-    let mut tried = BTreeSet::new();
-    // One that is cut off goes by an old map, and would call its former shards missing.
-    for member in &fleet.members_in(round, |it| round.leads(it.server)) {
-        let wanted = Subscription {
-            local: Some(true),
-            state: Some(true),
-            hz: Some(1),
-            ..Default::default()
-        };
-        let mut frames = fleet.client_of(member)?.feed(&wanted)?.take(FRAMES_TRIED);
-        let frame = frames.find(|it| it.missing_shards.is_empty());
-        let frame =
-            frame.with_context(|| format!("server {} does not show its players", member.id.0))?;
-        tried.extend(frame.players.iter().map(|it| it.session));
-        let players = frame.players.into_iter().map(|it| {
-            let (state, version) =
-                (hex::decode(it.state.unwrap_or_default()), running.game.version);
-            let read = |state: Vec<u8>| SavedPlayer::online(it.session, version, &state, patched);
-            (it.session, version, state.ok().and_then(read))
-        });
-        findings.try_all(tester, players)?;
-    }
-    Ok(tried)
 }
 
 /// Tries the players in the leaders' memory, whose rows may be old, and returns who they are.

@@ -134,8 +134,6 @@ impl<'a> Fleet<'a> {
                 Err(why) => bail!(why),
             };
             match response.status() {
-                // An earlier release of Surefoot has no such route.
-                StatusCode::NOT_FOUND => Ok(true),
                 NO_COORDINATOR => bail!(NoCoordinator(response.json::<Problem>().await?.error)),
                 _ => match response.error_for_status()?.json::<Option<String>>().await? {
                     Some(why) => bail!(why),
@@ -171,7 +169,9 @@ impl<'a> Fleet<'a> {
 
     async fn ask(&self, member: &Member) -> Result<Progress> {
         let response = self.request(Method::POST, member, PROGRESS_PATH)?.send().await?;
-        Ok(response.error_for_status()?.json().await?)
+        let progress: Progress = response.error_for_status()?.json().await?;
+        ensure!(progress.lists_residents, "its release is too old: upgrade it to 5205a21d first");
+        Ok(progress)
     }
 }
 
@@ -214,67 +214,8 @@ impl Round {
             .map(|it| it.server)
     }
 
-    /// Whether the servers are of the previous release of Surefoot.
-    pub fn is_upgrade(&self) -> bool {
-        self.answers.values().any(|it| !it.lists_residents)
-    }
-
-    /// If so, one that may be running without that version of the cluster's record.
-    pub fn absent_from_an_upgrade(
-        &self,
-        version: u32,
-        silent_are_stopped: bool,
-    ) -> Option<ServerId> {
-        let silent = self.silent.keys().copied().filter(|_| !silent_are_stopped);
-        let behind = self.answers.values().filter(|it| it.vouched_record != Some(version));
-        silent.chain(behind.map(|it| it.server)).next().filter(|_| self.is_upgrade())
-    }
-
     /// Whether a server is sure of a coordinator that has this very record.
     pub fn vouches_for(&self, record: &ClusterRecord) -> bool {
         self.answers.values().any(|it| it.vouched_record == Some(record.version))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use surefoot_node::map::Incarnation;
-
-    use super::*;
-
-    fn round(is_new: bool, vouched_record: Option<u32>, silent: Option<u16>) -> Round {
-        let progress = Progress {
-            server: ServerId(1),
-            incarnation: Incarnation(1),
-            patches: 0,
-            vouched_record,
-            staged: Vec::new(),
-            is_settled: false,
-            lists_residents: is_new,
-        };
-        Round {
-            answers: [(progress.server, progress)].into(),
-            silent: silent.iter().map(|it| (ServerId(*it), String::new())).collect(),
-            replica_sets: Vec::new(),
-            leaders: BTreeSet::new(),
-        }
-    }
-
-    #[test]
-    fn only_an_upgrade_misses_a_server_that_is_silent_or_lacks_the_coordinator() {
-        let absent = |is_new, vouched_record, silent| {
-            round(is_new, vouched_record, silent).absent_from_an_upgrade(1, false).map(|it| it.0)
-        };
-        assert_eq!(
-            [absent(false, Some(1), Some(2)), absent(false, None, None)],
-            [Some(2), Some(1)]
-        );
-        assert_eq!([absent(false, Some(1), None), absent(true, None, Some(2))], [None; 2]);
-    }
-
-    #[test]
-    fn so_it_does_one_that_answers_and_has_not_heard_that_the_world_is_closed() {
-        let absent = |heard| round(false, Some(heard), Some(2)).absent_from_an_upgrade(2, true);
-        assert_eq!([absent(1), absent(2)], [Some(ServerId(1)), None]);
     }
 }

@@ -79,9 +79,6 @@ pub struct Patch {
     /// Go on without --world, although the configuration names a world that a patch has replaced
     #[arg(long)]
     earlier_world: bool,
-    /// Your word that each server which does not answer has stopped. An upgrade of a game with facts needs it
-    #[arg(long)]
-    absent_are_stopped: bool,
     /// How long to wait for the servers at each stage
     #[arg(long, default_value_t = DEFAULT_WAIT_S, value_name = "SECONDS")]
     wait_s: u64,
@@ -157,7 +154,6 @@ impl Patch {
             unstaged,
             keep_closed,
             earlier_world,
-            absent_are_stopped,
             wait_s,
             secrets,
             target,
@@ -173,15 +169,7 @@ impl Patch {
         let wait = Duration::from_secs(wait_s);
         candidate.patch(
             &config,
-            Choices {
-                dry_run,
-                quarantine,
-                unstaged,
-                keep_closed,
-                earlier_world,
-                absent_are_stopped,
-                wait,
-            },
+            Choices { dry_run, quarantine, unstaged, keep_closed, earlier_world, wait },
             None,
         )
     }

@@ -9,7 +9,6 @@ use surefoot_coordinator::{ClusterRecord, Stage, Witness};
 use surefoot_game::Identity;
 use surefoot_node::incident::Call;
 use surefoot_node::map::{Member, ServerId};
-use surefoot_node::status::{Condition, Load};
 use surefoot_server::founding::check_order;
 use surefoot_server::http::patch::Progress;
 use surefoot_server::process::staging::{NoCoordinator, Release};
@@ -19,7 +18,7 @@ use super::fleet::{Fleet, Round};
 use super::store;
 use crate::AdminError;
 use crate::api::Incident;
-use crate::command::{remote, say};
+use crate::command::say;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -40,7 +39,6 @@ pub struct Choices {
     pub unstaged: bool,
     pub keep_closed: bool,
     pub earlier_world: bool,
-    pub absent_are_stopped: bool,
     pub wait: Duration,
 }
 
@@ -91,9 +89,8 @@ pub fn run(
         return say("This build could take every player. Nothing was done.");
     }
     if !is_running {
-        let is_upgrade = fleet.ask_all().is_upgrade();
-        run.await_readiness().and_then(|()| run.plan_drains()).context("the world stays open")?;
-        run.switch(is_upgrade, close_facts)?;
+        run.await_readiness().context("the world stays open")?;
+        run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
 }
@@ -211,7 +208,6 @@ impl Run<'_> {
         while *self.record.stage() == Stage::Open {
             self.await_store()?;
             self.await_coordinator()?;
-            self.await_old_servers()?;
             let round = self.fleet.ask_all();
             self.check_staged(round.answers.values().filter(|it| round.takes_part(it.server)))?;
             if !self.rehearse(&round)? {
@@ -227,21 +223,6 @@ impl Run<'_> {
                 bail!("server {} cannot use the coordinator: mend that, or stop it", server.0)
             }
             None => Ok(()),
-        })
-    }
-
-    /// A server of the previous release of Surefoot heeds no fence. One that missed the switch would
-    /// confirm changes of facts in the old version of the game. So each must know the present record.
-    fn await_old_servers(&self) -> Result<()> {
-        let (version, are_stopped) = (self.record.version, self.choices.absent_are_stopped);
-        let absent = || self.fleet.ask_all().absent_from_an_upgrade(version, are_stopped);
-        self.fleet.retry(SERVED_WITHIN, || match absent() {
-            Some(server) if self.fleet.has_facts()? => bail!(
-                "server {} would miss the upgrade, and could still change facts. Bring it back, or \
-                 make sure that it has stopped and add --absent-are-stopped",
-                server.0
-            ),
-            _ => Ok(()),
         })
     }
 
@@ -333,51 +314,13 @@ impl Run<'_> {
         coordinator.plan_quarantine(&name, &[])
     }
 
-    /// A server of the previous release of Surefoot does not pass its drain on to the next process.
-    fn plan_drains(&self) -> Result<()> {
-        if *self.record.stage() != Stage::Open {
-            return Ok(());
-        }
-        let old = self.fleet.members_in(&self.fleet.ask_all(), |it| !it.lists_residents);
-        let mut servers = Vec::from_iter(old.iter().map(|it| it.id));
-        if !servers.is_empty() {
-            let status =
-                self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.status()?))?;
-            let is_draining = |it: &Load| it.condition == Condition::Draining;
-            let draining = status.servers.iter().filter(|it| it.loads.iter().any(is_draining));
-            servers.retain(|server| draining.clone().any(|it| it.member.id == *server));
-        }
-        self.fleet.coordinator.plan_drains(&self.ours.name(), &servers)
-    }
-
-    /// Returns the servers. One that does not answer has stopped, which ends a drain.
-    fn drain_as_planned(&self) -> Result<Vec<ServerId>> {
-        let mut servers = self.fleet.coordinator.planned_drains(&self.ours.name())?;
-        servers.retain(|&server| {
-            self.fleet.retry(SERVED_WITHIN, || Ok(self.fleet.client()?.drain(server)?)).is_ok()
-        });
-        Ok(servers)
-    }
-
-    /// They may have taken shards before they were told.
-    fn await_drains(&self, servers: &[ServerId]) -> Result<()> {
-        self.fleet.coordinator.plan_drains(&self.ours.name(), &[])?;
-        for server in servers {
-            self.report(&format!("Server {} was being drained, and is again.", server.0))?;
-            remote::drain(&self.fleet.client()?, *server)?;
-        }
-        Ok(())
-    }
-
-    fn switch(&mut self, is_upgrade: bool, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
+    fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
         // A build that has never been open has left the disks as settled as it found them.
         if !self.record.has_switched() {
             self.closed_at = Instant::now();
             self.write(Stage::ClosedFor(self.ours.name()), false).context(RUN_AGAIN)?;
             self.report("The world is closed, and clients are being told.")?;
-            // Players are waiting, and a dead server would hold up each round.
-            let heard = if is_upgrade { self.await_old_servers() } else { Ok(()) };
-            if let Err(why) = heard.and_then(|()| close_facts()).and_then(|()| self.settle()) {
+            if let Err(why) = close_facts().and_then(|()| self.settle()) {
                 self.write(Stage::Open, false).context(RUN_AGAIN)?;
                 bail!("the world is open again, on the old build: {why:#}");
             }
@@ -400,7 +343,6 @@ impl Run<'_> {
         let patches = self.record.patches();
         self.wait_for("served by this build", self.choices.wait, |round| round.served(patches))
             .map_err(|why| anyhow!("{why:#}\n{IF_STALLED}"))?;
-        let drained = self.drain_as_planned()?;
         if self.choices.keep_closed {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
@@ -414,8 +356,7 @@ impl Run<'_> {
         self.write(Stage::Open, false)?;
         self.report("The world is open.")?;
         self.await_stragglers()?;
-        self.close_plan()?;
-        self.await_drains(&drained).or_else(|why| self.report(&format!("Keep it running: {why:#}")))
+        self.close_plan()
     }
 
     /// The world opens as soon as every shard is served. But the operator's next command may ask any server.
