@@ -39,7 +39,7 @@ impl From<surefoot_facts::Refusal> for Refusal {
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
-/// facts, or the first attempt to read them has failed. See [`seen::load`] for `is_sealed`.
+/// facts, or the first attempt to read them has failed. See `seen::load` for `is_sealed`.
 pub fn start(hub: &Arc<Hub>, is_sealed: bool, is_newcomer: bool) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
     let start = seen::load(hub, is_sealed, is_newcomer);
