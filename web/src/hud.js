@@ -64,7 +64,8 @@ export class Hud {
   #update(latest, near) {
     const history = this.#history;
     const { status, predicted, confirmed, round_trip_ms, transport, corrected_m } = latest;
-    show('status', latest.needs_update ? 'patched: reload the page' : status, `pill ${status}`);
+    const speed = status === 'playing' && latest.time_percent < 100 ? `overloaded: ${latest.time_percent}% speed` : status;
+    show('status', latest.needs_update ? 'patched: reload the page' : speed, `pill ${status}`);
     show('transport', transport ?? 'connecting');
     this.#showLosses(latest.progress_losses ?? 0);
     if (!history.length || !predicted) return;

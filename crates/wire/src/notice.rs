@@ -9,7 +9,7 @@ use crate::address::AddressTag;
 use crate::cipher::RANDOM_NONCE_BYTES;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
-use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot};
+use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot, TimeRate};
 
 /// So many of a client's packets lost in a row draw a [`Notice::Burst`].
 pub const BURST_PACKETS: u32 = 3;
@@ -42,6 +42,8 @@ pub enum Notice {
     Patching,
     /// The facts that a step will probably know. It is sent while the owner is silent or new.
     Forecast(Forecast),
+    /// The owner has slowed its players' time, and cannot say so in a State, because it cannot save one.
+    Stalled(TimeRate),
 }
 
 /// A warning that facts may have changed. It confirms nothing, and may be false.
@@ -116,6 +118,7 @@ impl Notice {
                 out.put_varint(tick.0);
                 out.put_blob(facts);
             }
+            Notice::Stalled(rate) => out.put(&[7, rate.percent()]),
             Notice::Patching => out.put_u8(8),
             Notice::Quarantined => out.put_u8(16),
         });
@@ -134,6 +137,7 @@ impl Notice {
                 tick: Tick(body.varint()?),
                 facts: body.blob()?.into(),
             })),
+            7 => TimeRate::read(body).map(Notice::Stalled),
             8 => Ok(Notice::Patching),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),

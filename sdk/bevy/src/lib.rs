@@ -20,7 +20,8 @@ pub struct SurefootPlugin<G>(PhantomData<G>);
 #[derive(SystemSet, Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SurefootSystems;
 
-/// The player's status, its whole predicted state, and its tally.
+/// The player's status, its whole predicted state, and its tally. While its `time_percent` is below
+/// 100, the cluster is overloaded and has slowed the player's time: show that.
 #[derive(Resource, Deref, DerefMut)]
 pub struct Connection<G: Game>(pub UdpPlayer<G>);
 

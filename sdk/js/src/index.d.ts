@@ -37,6 +37,8 @@ export interface Snapshot<Fields = {}> {
   needs_ticket: boolean;
   /** Whether the cluster has other rules, another world or another protocol, as after a patch. Load the page anew. */
   needs_update: boolean;
+  /** How fast the player's time passes, from 2 to 100 percent of real time. It is below 100 only while the cluster is overloaded. Tell the player. */
+  time_percent: number;
   round_trip_ms: number | null;
   /** After every input so far. */
   predicted: Pose<Fields> | null;

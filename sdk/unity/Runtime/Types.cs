@@ -112,6 +112,8 @@ namespace Surefoot
         public uint ProgressLosses;
         // A C# bool would be marshalled as four bytes.
         byte hasState, needsToken, needsUpdate;
+        /// <summary>How fast the player's time passes, from 2 to 100 percent of real time. It is below 100 only while the cluster is overloaded. Tell the player.</summary>
+        public byte TimePercent;
 
         /// <summary>Whether there is a state yet. Until then, the ticks and the position are 0.</summary>
         public bool HasState => hasState != 0;

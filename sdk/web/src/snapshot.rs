@@ -21,6 +21,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
         "status": describe(client.status(now)),
         "needs_ticket": player.needs_token(now),
         "needs_update": client.status(now).needs_update(),
+        "time_percent": client.time_percent(),
         "round_trip_ms": client.round_trip().map(|it| it.as_secs_f64() * 1e3),
         "predicted": client.predicted().map(pose),
         "confirmed": client.confirmed().map(pose),

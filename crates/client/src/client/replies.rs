@@ -2,12 +2,13 @@
 
 use bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
-use surefoot_wire::Rejected;
 use surefoot_wire::parts::is_part;
-use surefoot_wire::state::{Form, Newest, Reply};
+use surefoot_wire::state::{Form, MAX_SEND_EVERY, Newest, Reply};
+use surefoot_wire::{Rejected, TimeRate};
 
 use crate::connection::Connection;
 use crate::login::Login;
+use crate::pace::expected_spare;
 use crate::prediction::Prediction;
 use crate::{AsPredicted, Event};
 
@@ -162,6 +163,11 @@ impl<G: Game> Client<G> {
     #[inline]
     pub(super) fn note_state(&mut self, now: Time, reply: &Reply) {
         self.round_trip.skipped_ticks = reply.account.skipped_ticks;
+        if reply.account.rate.is_slow() || self.round_trip.rate.is_slow() {
+            let (account, round_trip) = (&reply.account, self.round_trip.least());
+            let predicted = self.prediction.as_ref().map(Prediction::predicted_tick);
+            self.follow_rate(now, account.rate, predicted.map(|it| expected_spare(account, it, round_trip)));
+        }
         if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
             let waited = connection.owners_share(now, prediction.waited_ns(now));
             connection.state_heard(now, self.round_trip.gap(waited));
@@ -170,6 +176,22 @@ impl<G: Game> Client<G> {
             self.pace.resume(now);
         }
         self.drop_needless_login();
+    }
+
+    /// The owner has answered the packet with this `number`, though it cannot save a state.
+    #[cold]
+    pub(super) fn note_stall(&mut self, now: Time, rate: TimeRate, number: u32) {
+        if self.connection.as_mut().is_some_and(|it| it.stall_heard(now, rate, number)) {
+            self.round_trip.skipped_ticks = MAX_SEND_EVERY - 1;
+            self.follow_rate(now, rate, None);
+        }
+    }
+
+    #[cold]
+    fn follow_rate(&mut self, now: Time, rate: TimeRate, spare: Option<i32>) {
+        self.round_trip.rate = rate;
+        self.connection.iter_mut().for_each(|it| it.set_rate(rate));
+        self.pace.follow_rate(now, rate, spare);
     }
 
     /// A state has come on the old connection.

@@ -96,8 +96,9 @@ requestAnimationFrame(function frame() {
     for (const [, pose] of client.figures()) drawSweeper(pose);
     drawPlayer(predicted, '#ffc857');
   }
-  const { status, needs_update, corrections = 0, progress_losses } = client.latest;
+  const { status, needs_update, corrections = 0, progress_losses, time_percent } = client.latest;
+  const slow = time_percent < 100 ? ` · the servers are overloaded: ${time_percent}% speed` : '';
   const loss = progress_losses ? ' · saved progress was lost' : '';
-  $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections${loss}`;
+  $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections${slow}${loss}`;
   requestAnimationFrame(frame);
 });

@@ -207,6 +207,7 @@ fn player_figures(everyone: &Players, timed: &Players) -> PlayerFigures {
         inputs_scheduled: timed.inputs_scheduled,
         inputs_applied: timed.inputs_applied,
         inputs_unmade: timed.inputs_unmade,
+        parked_share: ratio(timed.inputs_parked, timed.inputs_scheduled),
         inputs_abandoned: timed.inputs_abandoned,
         inputs_healthy: timed.timely.healthy,
         fresh_states_per_input: ratio(timed.fresh_states, timed.inputs_scheduled),

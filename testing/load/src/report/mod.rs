@@ -246,8 +246,10 @@ pub struct PlayerFigures {
     pub inputs_scheduled: u64,
     /// Those that a state showed as applied.
     pub inputs_applied: u64,
-    /// Those that the client could not even make, with its buffer full.
+    /// Those that the client could not even make, with its buffer full or its time slowed.
     pub inputs_unmade: u64,
+    /// The share of the players' time that overloaded servers stopped. Its inputs count as late.
+    pub parked_share: f64,
     /// Not among the scheduled: inputs still in flight when their own client vanished.
     pub inputs_abandoned: u64,
     /// Those that were timed.

@@ -24,6 +24,10 @@ impl Display for Report {
         write!(f, "{}{}{}", self.stages_table(), self.causes_table(), self.time_table())?;
         self.write_store_outages(f)?;
         self.write_costs(f)?;
+        if self.players.parked_share > 0.0 {
+            let percent = 100.0 * self.players.parked_share;
+            writeln!(f, "overloaded servers stopped {percent:.1}% of the players' time\n")?;
+        }
         for verdict in &self.verdicts {
             writeln!(f, "{:<7}{:<10}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
         }
