@@ -45,7 +45,9 @@ impl TimeRate {
     /// Reads one byte, which holds the percent.
     pub fn read(reader: &mut Reader) -> Result<TimeRate, Rejected> {
         let percent = reader.u8()?;
-        Some(TimeRate::from_percent(percent)).filter(|it| it.0 == percent).ok_or(Rejected::Malformed)
+        Some(TimeRate::from_percent(percent))
+            .filter(|it| it.0 == percent)
+            .ok_or(Rejected::Malformed)
     }
 }
 

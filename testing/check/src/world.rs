@@ -60,7 +60,10 @@ impl World {
         if ahead > MOST_AHEAD {
             broken(Promise::W1, format!("its world time is {ahead} ticks ahead"))
         } else if account.credit < NEARLY_FULL_CREDIT
-            && behind > u64::from(account.credit) + MOST_BEHIND + MORE_BEHIND_WHEN_SLOWED * u64::from(is_slowed)
+            && behind
+                > u64::from(account.credit)
+                    + MOST_BEHIND
+                    + MORE_BEHIND_WHEN_SLOWED * u64::from(is_slowed)
         {
             broken(Promise::W1, format!("its world time is {behind} ticks behind"))
         } else {

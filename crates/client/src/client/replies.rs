@@ -166,7 +166,11 @@ impl<G: Game> Client<G> {
         if reply.account.rate.is_slow() || self.round_trip.rate.is_slow() {
             let (account, round_trip) = (&reply.account, self.round_trip.least());
             let predicted = self.prediction.as_ref().map(Prediction::predicted_tick);
-            self.follow_rate(now, account.rate, predicted.map(|it| expected_spare(account, it, round_trip)));
+            self.follow_rate(
+                now,
+                account.rate,
+                predicted.map(|it| expected_spare(account, it, round_trip)),
+            );
         }
         if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
             let waited = connection.owners_share(now, prediction.waited_ns(now));

@@ -11,6 +11,9 @@ use crate::facts::{Fact, Facts};
 /// A player's time is set this many ticks later than it must be. The rounding of two clocks, and what
 /// a failover costs the shard's, then make it neither jump nor trail by more than the grace.
 const SLACK: u64 = 5;
+/// A player whose time is slowed falls behind with every step, and a step that sets the time is logged
+/// with its whole state. So its time is set only once it trails by this many ticks.
+const TRAILS_WHEN_SLOWED: u64 = 100;
 /// A time that is so many ticks ahead was set while most servers' clocks were wrong.
 const WRONGLY_AHEAD: u64 = 100;
 
@@ -25,14 +28,17 @@ pub(crate) struct Briefing<'a> {
     pub facts: Option<&'a Facts>,
     /// Whether the player was offline until now. Only then may its time be put back.
     pub is_arriving: bool,
+    /// Whether its time passes more slowly than the world's.
+    pub is_slowed: bool,
 }
 
 impl Briefing<'_> {
     #[inline]
     pub fn give<G: Game>(&self, game: &G, state: &mut G::State) {
         let known = self.layout.time(bytes_of(state));
+        let may_trail = TRAILS_WHEN_SLOWED * u64::from(self.is_slowed);
         if let Some(time) = self.time
-            && (known < time || self.is_arriving && known > time + WRONGLY_AHEAD)
+            && (known + may_trail < time || self.is_arriving && known > time + WRONGLY_AHEAD)
         {
             self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(time + SLACK));
         }

@@ -38,7 +38,6 @@ pub(crate) struct Reactions {
     /// How many levels it is into slowing sessions down. See [`Reactions::send_every`].
     slowdown: u8,
     /// The share of its players' time that it serves. It is 1 unless slowing down is not enough.
-    #[allow(dead_code)]
     pub playing_share: f32,
     /// Whether it takes shards, and puts a burst of lost packets down to the player's link.
     pub is_calm: bool,

@@ -11,6 +11,7 @@ use super::client_path::COMPLAINT_LIFE;
 use super::filler_steps::record_fillers;
 use super::path;
 use super::reply::reply_unasked;
+use super::slow_time;
 use super::sweep::SWEEP_TICKS;
 use crate::health::vitals::FILLER_HOLD;
 use crate::serve::login::handshake;
@@ -54,6 +55,7 @@ pub fn go_on_without_hold<G: Game>(serving: &mut Serving<G>) {
 /// Called about once a tick.
 pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     let now = serving.cx.env.now;
+    slow_time::obey_share(serving);
     if serving.is_stalled() {
         // The silence is ours, not the players'.
         serving.players.sweep.hold_fillers(now);

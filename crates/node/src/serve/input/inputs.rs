@@ -15,7 +15,7 @@ use super::filler_steps::record_fillers;
 use super::hot_session::{HotSession, REPEAT_REPLY_EVERY};
 use super::lead::SUSPICIOUS_LEAD;
 use super::player::Player;
-use super::{awaiting_lease, path, reply};
+use super::{awaiting_lease, path, reply, slow_time};
 use crate::context::Context;
 use crate::counters::{Count, Dropped};
 use crate::incident::Incident;
@@ -191,10 +191,9 @@ fn attend<G: Game>(
         return Err(Dropped::FromTheFuture);
     }
     // A goodbye is sent once, and lessens the load. But it would change a player who has been saved.
-    if serving.is_stalled() && (!report.goodbye || serving.is_closed()) {
-        return Err(Dropped::Uncommitted);
-    }
-    if was_waiting && !report.goodbye {
+    let is_stalled = serving.is_stalled() && (!report.goodbye || serving.is_closed());
+    if is_stalled || (was_waiting && !report.goodbye) {
+        slow_time::tell_of_stall(serving, header);
         return Err(Dropped::Uncommitted);
     }
     if let Some(confirmed) = report.confirmed.filter(|_| is_news) {

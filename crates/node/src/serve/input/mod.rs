@@ -11,5 +11,6 @@ pub mod path;
 pub mod pending;
 pub mod player;
 pub mod reply;
+pub mod slow_time;
 pub mod sweep;
 pub mod unconfirmed;

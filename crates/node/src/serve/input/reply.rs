@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Game;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_wire::state::{Account, Downlink, Outgoing, Payload};
+use surefoot_wire::state::{Account, Downlink, MAX_SEND_EVERY, Outgoing, Payload};
 use surefoot_wire::{MAX_PACKET_BYTES, Slot, parts};
 
 use super::client_path::ClientPath;
@@ -106,7 +106,9 @@ fn outgoing<'a, G: Game>(
 ) -> Outgoing<'a> {
     let Session { tick, fillers, digest, ref marks, ref state, .. } = *stepper.session;
     // A digest is the shortest reply, however many steps it answers.
-    let send_every = reactions.send_every(stepper.slot);
+    let rate = stepper.rate;
+    let send_every =
+        if rate.is_slow() { MAX_SEND_EVERY } else { reactions.send_every(stepper.slot) };
     let replies = match replies {
         Replies::Delta if send_every > 1 => Replies::Digest,
         chosen => chosen,
@@ -114,7 +116,7 @@ fn outgoing<'a, G: Game>(
     let spare = spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
     let (credit, skipped_ticks) = (stepper.credit() as u8, send_every - 1);
     Outgoing {
-        account: Account { tick, fillers, credit, spare, skipped_ticks },
+        account: Account { tick, fillers, credit, spare, skipped_ticks, rate },
         marks,
         state: bytes_of(state),
         payload: hot.payload(replies, (tick, digest, !marks.is_empty()), news),

@@ -131,7 +131,7 @@ fn has_room_for<G: Game>(serving: &mut Serving<G>, login: &Login) -> bool {
     let (is_returning, playing) = (sessions.has_played_lately(id), serving.players.census.playing);
     let has_seat = &|| sessions.left_together_with(id) > playing as usize;
     let Context { env, vitals, gossip, io, .. } = &mut *serving.cx;
-    let waited = login.waited(serving.replica.clock_at(env.now));
+    let waited = serving.replica.rate().stretch(login.waited(serving.replica.clock_at(env.now)));
     let applicant = Applicant { waited, is_returning, has_seat };
     let verdict =
         vitals.admission.judge(env.now, (&vitals.load, applicant), gossip.view(), &env.settings);
