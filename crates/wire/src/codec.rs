@@ -226,3 +226,9 @@ impl Writer for Vec<u8> {
         self.extend_from_slice(bytes);
     }
 }
+
+/// A game whose sizes are known only at run time pads its states and inputs with zeros, which need not travel.
+#[cold]
+pub fn without_trailing_zeros(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)]
+}

@@ -16,9 +16,14 @@ pub(in crate::serve) fn record_fillers<G: Game>(
     slot: Slot,
     count: u64,
 ) -> ControlFlow<()> {
+    if count == 0 {
+        return ControlFlow::Continue(());
+    }
+    // It is borrowed once, so that the whole run makes one entry of the log.
+    let mut player = serving.player(slot).expect("a leader fills only what it holds");
     for _ in 0..count {
-        match serving.player(slot).expect("a leader fills only what it holds").step(None) {
-            Ok(true) => serving.cx.io.count(Count::Fillers),
+        match player.step(None) {
+            Ok(true) => player.cx.io.count(Count::Fillers),
             Ok(false) => break,
             Err(incident) => {
                 quarantine::quarantine(serving, *incident);

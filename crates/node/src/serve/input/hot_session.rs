@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_game::{Tick, Time};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::input::{Header, Report, SILENCE_PACKETS};
-use surefoot_wire::state::Payload;
+use surefoot_wire::state::{MAX_REPLAYED_STEPS, Mark, Payload};
 
 use super::unconfirmed::Unconfirmed;
 use crate::io::replay_window::ReplayWindow;
@@ -210,19 +210,24 @@ impl HotSession {
         self.replied_tick < tick && self.confirmed.is_some_and(is_in_step)
     }
 
-    /// How a reply describes the state at `tick`. The client can predict that unless there have been
-    /// fillers or commands, which `has_marks` says. `news` is room for what the last reply lacked.
+    /// How a reply describes the state at `tick`, which has these unconfirmed `marks`. `news` is room for
+    /// what the last reply lacked.
     #[inline(always)]
     pub fn payload<'a>(
         &'a self,
         replies: Replies,
-        (tick, digest, has_marks): (Tick, StateDigest, bool),
+        (tick, digest, marks): (Tick, StateDigest, &[Mark]),
         news: &'a mut Option<Payload<'a>>,
     ) -> Payload<'a> {
         let Some(since) = self.confirmed else { return Payload::Whole };
-        // Nor can a client predict what an earlier connection has done.
-        if !has_marks && since >= self.first_tick && !self.wants_state {
-            if replies == Replies::Digest {
+        // A client cannot know what an earlier connection has done.
+        if (marks.is_empty() || can_replay(marks, tick.since(since)))
+            && self.holds_first_tick()
+            && !self.wants_state
+        {
+            if replies == Replies::Digest
+                || !marks.is_empty() && self.would_tell_fillers(replies, marks, tick)
+            {
                 return Payload::Digest(digest, None);
             }
             // Repeating the replies that are on their way would make each grow with the round trip.
@@ -240,10 +245,46 @@ impl HotSession {
         }
     }
 
+    /// The same for a reply that follows a whole state which is not yet confirmed.
+    #[cold]
+    pub fn payload_after_whole<'a>(
+        &'a self,
+        replies: Replies,
+        (tick, digest): (Tick, StateDigest),
+        news: &'a mut Option<Payload<'a>>,
+    ) -> Payload<'a> {
+        let has_news = self.replied_tick < tick && (replies != Replies::Digest || self.wants_state);
+        *news = self.unconfirmed.news(self.replied_tick).filter(|_| has_news);
+        Payload::Digest(digest, news.as_ref())
+    }
+
+    /// Whether the changes in a reply for `tick` would include fillers, whose mark says it all.
+    #[cold]
+    fn would_tell_fillers(&self, replies: Replies, marks: &[Mark], tick: Tick) -> bool {
+        let told = if self.replied_tick < tick { self.replied_tick } else { self.confirmed() };
+        replies != Replies::Whole && marks.iter().any(|it| it.last() > told)
+    }
+
+    /// Whether its client holds a state of this connection, with the latest news of the world.
+    #[inline(always)]
+    pub fn holds_first_tick(&self) -> bool {
+        self.confirmed >= Some(self.first_tick)
+    }
+
+    pub fn wants_state(&self) -> bool {
+        self.wants_state
+    }
+
     /// A reply for `tick` will leave, so the next need not repeat it.
     #[inline]
     pub fn note_reply(&mut self, tick: Tick) {
         self.replied_tick = tick;
         self.unconfirmed.note_reply();
     }
+}
+
+/// Whether a client can make so many `steps` by itself. It knows what a filler does, but not a command.
+#[cold]
+fn can_replay(marks: &[Mark], steps: u64) -> bool {
+    steps <= MAX_REPLAYED_STEPS && marks.iter().all(|it| matches!(it, Mark::Fillers { .. }))
 }

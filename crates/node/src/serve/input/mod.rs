@@ -14,3 +14,4 @@ pub mod reply;
 pub mod slow_time;
 pub mod sweep;
 pub mod unconfirmed;
+pub mod whole_states;

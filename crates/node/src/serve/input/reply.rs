@@ -10,6 +10,7 @@ use surefoot_wire::{MAX_PACKET_BYTES, Slot, parts};
 use super::client_path::ClientPath;
 use super::hot_session::HotSession;
 use super::player::Player;
+use super::whole_states::{Recipient, Telling};
 use crate::context::Context;
 use crate::counters::{Count, Dropped};
 use crate::health::pressure::Reactions;
@@ -50,11 +51,16 @@ pub(in crate::serve) fn write<G: Game>(
     spare: Option<i64>,
     is_farewell: bool,
 ) {
-    let Player { stepper, local, pending, cx, epoch, .. } = player;
-    let (session, hot) = (&*stepper.session, &mut local.hot);
-    if hot.awaits_lease() {
+    if player.local.hot.awaits_lease() {
         return;
     }
+    let can_expand = player.local.hot.can_expand(player.stepper.session.tick);
+    let telling = if can_expand || is_farewell { Telling::InFull } else { choose_telling(player) };
+    if telling == Telling::Withheld {
+        return;
+    }
+    let Player { stepper, local, pending, cx, epoch, .. } = player;
+    let (session, hot) = (&*stepper.session, &mut local.hot);
     let (Some(connection), Some(number)) = (&session.connection, hot.next_packet_number()) else {
         return;
     };
@@ -69,13 +75,13 @@ pub(in crate::serve) fn write<G: Game>(
         #[inline(always)]
         |out, unencrypted| {
             let mut news = None;
-            let reply = outgoing(policy, stepper, hot, spare, &mut news);
-            if hot.can_expand(tick) && reply.fits_short_header() {
+            let reply = outgoing(policy, stepper, hot, (spare, Telling::InFull), &mut news);
+            if can_expand && reply.fits_short_header() {
                 reply.write_short_unencrypted(key, *epoch, out, unencrypted);
             } else {
                 // Passed to this call, the first would have to be in memory, and not in registers.
                 std::hint::cold_path();
-                outgoing(policy, stepper, hot, spare, &mut None)
+                outgoing(policy, stepper, hot, (spare, telling), &mut None)
                     .write(Downlink { key, epoch: *epoch, number }, out);
             }
         },
@@ -95,13 +101,38 @@ pub(in crate::serve) fn write<G: Game>(
     }
 }
 
+/// Only a reply with a long header can be one that has to be whole.
+#[cold]
+fn choose_telling<G: Game>(Player { stepper, local, cx, .. }: &mut Player<G>) -> Telling {
+    let (hot, replies) = (&local.hot, cx.env.settings.replies);
+    let policy = (replies, &cx.vitals.controller);
+    let mut news = None;
+    let Outgoing { account, payload, .. } =
+        outgoing(policy, stepper, hot, (None, Telling::InFull), &mut news);
+    if replies == Replies::Whole || !matches!(payload, Payload::Whole) {
+        return Telling::InFull;
+    }
+    let confirmed = hot.has_state().then_some(hot.confirmed());
+    // Only its leader's log has the news of the world that an earlier leader gave the player.
+    let has_played_on = !local.whole_states.follows_login
+        && cx.env.game.surroundings().is_none()
+        && confirmed.is_some_and(|it| it.era() == account.tick.era());
+    let to = Recipient {
+        confirmed,
+        can_replay: hot.holds_first_tick() || has_played_on,
+        wants_state: hot.wants_state(),
+        is_slowed: account.skipped_ticks > 0,
+    };
+    local.whole_states.judge(cx.env.now, account.tick, to)
+}
+
 /// What a reply says. `news` is room for what the last one lacked.
 #[inline(always)]
 fn outgoing<'a, G: Game>(
     (replies, reactions): (Replies, &Reactions),
     stepper: &'a Stepper<G>,
     hot: &'a HotSession,
-    spare: Option<i64>,
+    (spare, telling): (Option<i64>, Telling),
     news: &'a mut Option<Payload<'a>>,
 ) -> Outgoing<'a> {
     let Session { tick, fillers, digest, ref marks, ref state, .. } = *stepper.session;
@@ -119,7 +150,10 @@ fn outgoing<'a, G: Game>(
         account: Account { tick, fillers, credit, spare, skipped_ticks, rate },
         marks,
         state: bytes_of(state),
-        payload: hot.payload(replies, (tick, digest, !marks.is_empty()), news),
+        payload: match telling {
+            Telling::AfterWhole => hot.payload_after_whole(replies, (tick, digest), news),
+            _ => hot.payload(replies, (tick, digest, marks), news),
+        },
     }
 }
 

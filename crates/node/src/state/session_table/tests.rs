@@ -1,3 +1,5 @@
+use std::num::NonZeroU8;
+
 use surefoot_game::fixed::{Rng, mix};
 use surefoot_wire::digest::StateDigest;
 
@@ -106,7 +108,7 @@ impl Pair {
             self.send(&Entry::Stepped { slot, is_filler, base, state });
             base.inspect(|base| self.leader.last_inputs.set(slot, *base));
         } else if is_filler {
-            self.send(&Entry::Filler(slot, step));
+            self.send(&Entry::Fillers(slot, NonZeroU8::MIN, step));
         } else {
             self.batch.push(slot, step);
         }
@@ -216,4 +218,24 @@ fn a_thinned_log_gives_the_same_replica_after_each_write_and_has_the_same_offset
         pair.assert_a_takeover_would_match();
     }
     assert!(disk.len() < written * 3 / 4, "{} of {written} bytes", disk.len());
+}
+
+#[test]
+fn a_run_of_fillers_does_what_the_single_ones_of_earlier_builds_did() {
+    let step = Step { input: 0x0007, digest: StateDigest(0x0403_0201) };
+    let mut run = Vec::new();
+    Entry::<Hasher>::Fillers(Slot(5), NonZeroU8::new(200).unwrap(), step).write(&mut run);
+    let singles = [5 << 2 | 1, 7, 0, 1, 2, 3, 4].repeat(200);
+    let [of_run, of_singles] = [&run, &singles].map(|log| {
+        let (mut table, mut log, mut snapshot) =
+            (Pair::new(1).follower, Reader::new(log), Vec::new());
+        while !log.is_empty() {
+            table.apply(&Entry::read(&mut log).unwrap().unwrap()).unwrap();
+        }
+        table.catch_up();
+        assert_eq!(table.get(Slot(5)).unwrap().fillers, 200);
+        assert!(table.draft(&mut snapshot).is_empty());
+        snapshot
+    });
+    assert!(of_run == of_singles && run.len() < 10);
 }
