@@ -42,8 +42,9 @@ pub enum Notice {
     Patching,
     /// The facts that a step will probably know. It is sent while the owner is silent or new.
     Forecast(Forecast),
-    /// The owner has slowed its players' time, and cannot say so in a State, because it cannot save one.
-    Stalled(TimeRate),
+    /// The owner has slowed its players' time, and cannot say so in a State: it saves none just now, or does
+    /// not hear this client. Its epoch and packet number put such news in order.
+    Stalled(TimeRate, (Epoch, u32)),
 }
 
 /// A warning that facts may have changed. It confirms nothing, and may be false.
@@ -118,7 +119,10 @@ impl Notice {
                 out.put_varint(tick.0);
                 out.put_blob(facts);
             }
-            Notice::Stalled(rate) => out.put(&[7, rate.percent()]),
+            Notice::Stalled(rate, (epoch, number)) => {
+                out.put(&[7, rate.percent()]);
+                [epoch.0, *number].into_iter().for_each(|it| out.put_varint(it));
+            }
             Notice::Patching => out.put_u8(8),
             Notice::Quarantined => out.put_u8(16),
         });
@@ -137,7 +141,9 @@ impl Notice {
                 tick: Tick(body.varint()?),
                 facts: body.blob()?.into(),
             })),
-            7 => TimeRate::read(body).map(Notice::Stalled),
+            7 => {
+                Ok(Notice::Stalled(TimeRate::read(body)?, (Epoch(body.varint()?), body.varint()?)))
+            }
             8 => Ok(Notice::Patching),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),

@@ -11,12 +11,16 @@ struct Command {
     /// Plays Puck, which has a world time, facts and events, in place of Skyreach.
     #[arg(long)]
     puck: bool,
+    /// Plays the game with the largest inputs and states.
+    #[arg(long, conflicts_with = "puck")]
+    heavy: bool,
 }
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command { args, puck: true } => surefoot_sim::run::<puck::Puck>(&args),
-        Command { args, puck: false } => surefoot_sim::run::<skyreach::Skyreach>(&args),
+        Command { args, heavy: true, .. } => surefoot_sim::run::<heavy::Heavy>(&args),
+        Command { args, puck: true, .. } => surefoot_sim::run::<puck::Puck>(&args),
+        Command { args, .. } => surefoot_sim::run::<skyreach::Skyreach>(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

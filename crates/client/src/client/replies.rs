@@ -4,13 +4,13 @@ use bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::parts::is_part;
 use surefoot_wire::state::{Form, MAX_SEND_EVERY, Newest, Reply};
-use surefoot_wire::{Rejected, TimeRate};
+use surefoot_wire::{Epoch, Rejected, TimeRate};
 
 use crate::connection::Connection;
 use crate::login::Login;
 use crate::pace::expected_spare;
 use crate::prediction::Prediction;
-use crate::{AsPredicted, Event};
+use crate::{AsPredicted, Event, slow_motion};
 
 use super::Client;
 
@@ -182,18 +182,22 @@ impl<G: Game> Client<G> {
         self.drop_needless_login();
     }
 
-    /// The owner has answered the packet with this `number`, though it cannot save a state.
+    /// The owner has slowed its players' time, and has no state to say so in.
     #[cold]
-    pub(super) fn note_stall(&mut self, now: Time, rate: TimeRate, number: u32) {
-        if self.connection.as_mut().is_some_and(|it| it.stall_heard(now, rate, number)) {
+    pub(super) fn note_stall(&mut self, now: Time, rate: TimeRate, order: (Epoch, u32)) {
+        if self.connection.as_mut().is_some_and(|it| it.stall_heard(now, rate, order)) {
             self.round_trip.skipped_ticks = MAX_SEND_EVERY - 1;
             self.follow_rate(now, rate, None);
+            if self.connection.as_ref().is_some_and(|it| !it.seems_closed(now)) {
+                self.drop_needless_login();
+            }
         }
     }
 
     #[cold]
     fn follow_rate(&mut self, now: Time, rate: TimeRate, spare: Option<i32>) {
         self.round_trip.rate = rate;
+        self.round_trip.slow_gap_ns = slow_motion::draw_gap(rate, &mut self.entropy).subsec_nanos();
         self.connection.iter_mut().for_each(|it| it.set_rate(rate));
         self.pace.follow_rate(now, rate, spare);
     }

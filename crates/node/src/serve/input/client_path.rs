@@ -15,8 +15,6 @@ pub(crate) const VOUCH_EVERY: Duration = Duration::from_millis(500);
 pub(in crate::serve) const COMPLAINT_LIFE: Duration = Duration::from_millis(200);
 /// The rounds of a client that has backed off, or has few frames, are up to this far apart, if one is lost.
 const LONGEST_GAP_IN_COMPLAINTS: Duration = Duration::from_millis(1_300);
-/// A full link loses most of these notices, and carries them all to its cost.
-const TELL_OF_STALL_EVERY: Duration = Duration::from_millis(100);
 /// How long an original may trail its copy.
 const WATCH_FOR: Duration = Duration::from_millis(250);
 /// Someone who has drawn the replies away once must wait this long to try again.
@@ -40,8 +38,8 @@ pub(in crate::serve) struct ClientPath {
     carried_share: RateLimiter<250>,
     /// When it was last told of a burst of loss.
     burst_timer: Interval,
-    /// When it was last told that nothing can be saved.
-    stall_timer: Interval,
+    /// When it was last told that time is slowed, other than by a state.
+    pub stall_timer: Interval,
     /// For answers to a relayed client's Probes. A round of those comes in a clump, one by each
     /// relay, and only the client can tell which relays work. So each needs its own answer.
     probe_answers: RateLimiter<250>,
@@ -73,11 +71,6 @@ impl ClientPath {
             carried_share: std::mem::take(&mut self.carried_share),
             ..Self::default()
         };
-    }
-
-    /// Whether it may be told of a stall now, which then counts as done.
-    pub fn take_stall_notice(&mut self, now: Time) -> bool {
-        self.stall_timer.fire(now, TELL_OF_STALL_EVERY)
     }
 
     pub fn has_complained(&self, now: Time) -> bool {

@@ -171,7 +171,14 @@ fn would_have_heard<G: Game>(serving: &Serving<G>) -> bool {
 fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
     let reactions = &serving.cx.vitals.reactions;
     let after_outage = |ended: Time| serving.cx.env.now - ended < CATCH_UP_WITHIN;
-    if holds_fillers(serving) {
+    let rate = serving.replica.rate();
+    if rate.is_slow() {
+        // Players often come into slowed time with a full bank, and can spend it only slowly.
+        let room = 1 + (MAX_CREDIT - GRACE_WHEN_HELD) * u64::from(rate.percent()) / 100;
+        let is_excused =
+            serving.cx.env.now - serving.players.sweep.stalled_at < 2 * CATCH_UP_WITHIN;
+        if is_excused { MAX_CREDIT } else { MAX_CREDIT - room }
+    } else if holds_fillers(serving) {
         let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
         if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
     } else if reactions.slows_sessions() || (!reactions.is_calm && silence < FILLER_HOLD) {

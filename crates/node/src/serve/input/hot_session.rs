@@ -225,17 +225,14 @@ impl HotSession {
             && self.holds_first_tick()
             && !self.wants_state
         {
-            if replies == Replies::Digest
-                || !marks.is_empty() && self.would_tell_fillers(replies, marks, tick)
-            {
+            // A mark says all that there is to say of fillers.
+            let has_new_fillers = marks.iter().any(|it| it.last() > self.replied_tick);
+            if replies == Replies::Digest || has_new_fillers && replies != Replies::Whole {
                 return Payload::Digest(digest, None);
             }
             // Repeating the replies that are on their way would make each grow with the round trip.
-            if since < self.replied_tick
-                && self.replied_tick < tick
-                && let Some(changes) = self.unconfirmed.news(self.replied_tick)
-            {
-                return Payload::Digest(digest, Some(news.insert(changes)));
+            if since < self.replied_tick && replies != Replies::Whole {
+                return self.payload_after_last(replies, (tick, digest), news);
             }
         }
         match self.unconfirmed.payload(since) {
@@ -245,24 +242,18 @@ impl HotSession {
         }
     }
 
-    /// The same for a reply that follows a whole state which is not yet confirmed.
-    #[cold]
-    pub fn payload_after_whole<'a>(
+    /// The same for a client that will hold the last reply's state, or else can make it.
+    #[inline(always)]
+    pub fn payload_after_last<'a>(
         &'a self,
         replies: Replies,
         (tick, digest): (Tick, StateDigest),
         news: &'a mut Option<Payload<'a>>,
     ) -> Payload<'a> {
-        let has_news = self.replied_tick < tick && (replies != Replies::Digest || self.wants_state);
-        *news = self.unconfirmed.news(self.replied_tick).filter(|_| has_news);
+        if self.replied_tick < tick && (replies != Replies::Digest || self.wants_state) {
+            *news = self.unconfirmed.news(self.replied_tick);
+        }
         Payload::Digest(digest, news.as_ref())
-    }
-
-    /// Whether the changes in a reply for `tick` would include fillers, whose mark says it all.
-    #[cold]
-    fn would_tell_fillers(&self, replies: Replies, marks: &[Mark], tick: Tick) -> bool {
-        let told = if self.replied_tick < tick { self.replied_tick } else { self.confirmed() };
-        replies != Replies::Whole && marks.iter().any(|it| it.last() > told)
     }
 
     /// Whether its client holds a state of this connection, with the latest news of the world.

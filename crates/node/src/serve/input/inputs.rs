@@ -193,7 +193,7 @@ fn attend<G: Game>(
     // A goodbye is sent once, and lessens the load. But it would change a player who has been saved.
     let is_stalled = serving.is_stalled() && (!report.goodbye || serving.is_closed());
     if is_stalled || (was_waiting && !report.goodbye) {
-        slow_time::tell_of_stall(serving, header);
+        slow_time::tell_of_stall(serving, slot, slow_time::ANSWER_EVERY);
         return Err(Dropped::Uncommitted);
     }
     if let Some(confirmed) = report.confirmed.filter(|_| is_news) {

@@ -105,7 +105,7 @@ pub(in crate::serve) fn write<G: Game>(
 #[cold]
 fn choose_telling<G: Game>(Player { stepper, local, cx, .. }: &mut Player<G>) -> Telling {
     let (hot, replies) = (&local.hot, cx.env.settings.replies);
-    let policy = (replies, &cx.vitals.controller);
+    let policy = (replies, &cx.vitals.reactions);
     let mut news = None;
     let Outgoing { account, payload, .. } =
         outgoing(policy, stepper, hot, (None, Telling::InFull), &mut news);
@@ -151,7 +151,7 @@ fn outgoing<'a, G: Game>(
         marks,
         state: bytes_of(state),
         payload: match telling {
-            Telling::AfterWhole => hot.payload_after_whole(replies, (tick, digest), news),
+            Telling::AfterWhole => hot.payload_after_last(replies, (tick, digest), news),
             _ => hot.payload(replies, (tick, digest, marks), news),
         },
     }

@@ -15,6 +15,11 @@ pub(in crate::serve) const SWEEP_TICKS: usize = 5;
 pub(in crate::serve) struct Sweep {
     next_slot: usize,
     ticks: usize,
+    turns: usize,
+    /// Whether the shard's time passes at this worker's rate, and no longer at one that it has inherited.
+    pub has_own_rate: bool,
+    /// When the shard's time was last slowed, or it was last stalled in slowed time.
+    pub stalled_at: Time,
     /// Of the sessions that this round has visited.
     census: Census,
     /// The sessions whose grace may run out before the next round, and how many ticks that is away.
@@ -53,6 +58,12 @@ impl Sweep {
     /// For how long the shard has been served, however slowly.
     pub fn served_for(&self, now: Time) -> Duration {
         now - self.resumed_at
+    }
+
+    /// Counts from 0 to just under `turns`, over and over.
+    pub fn next_turn(&mut self, turns: usize) -> usize {
+        self.turns = (self.turns + 1) % turns;
+        self.turns
     }
 
     /// This tick's part of so many slots.

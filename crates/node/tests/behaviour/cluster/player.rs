@@ -22,6 +22,8 @@ pub struct Player {
     pub drifts: bool,
     /// If set, it sends this for every tick.
     pub input: Option<[u8; 3]>,
+    /// Whether it makes no inputs, though its client goes on sending packets.
+    pub withholds_inputs: bool,
     /// If set, what it is sent is kept here, and not heard.
     pub held: Option<Vec<Vec<u8>>>,
     /// What comes from these endpoints is lost.
@@ -74,6 +76,7 @@ impl Player {
             audit,
             drifts: false,
             input: None,
+            withholds_inputs: false,
             held: None,
             deaf_to: Vec::new(),
             heard,
@@ -106,6 +109,7 @@ impl Player {
         let now = self.clock(now);
         DRIFTS.set(self.drifts);
         while let Some(scheduled) = self.client.next_input_at(now).filter(|at| *at <= now)
+            && !self.withholds_inputs
             && let Some(input) = self.client.predicted().map(|(_, state)| Toy.play(&mut (), state))
             && let input = self.input.unwrap_or(input)
             && let Some(tick) = self.client.push_input(now, input)
