@@ -40,6 +40,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Vouching for the coordinator](decisions/vouching.md) | Why etcd counts as away after every break, who can end that, and what an operator's word does. [The tests that it replaced](test-reviews/vouching.md) | Current |
 | [The lease](decisions/lease.md) | How servers that are cut off together stop before a new era begins | Partly superseded by [servers-in-service](decisions/servers-in-service.md) |
 | [One agreed date](decisions/agreed-date.md) | Why the date may be unknown, and why a kick's bar is judged by no clock | Current |
+| [Every change has a deadline](decisions/deadlines.md) | Why a key cannot stop a request that was given up, and what stops each kind | Current |
 | [One way through a shard](decisions/one-way-through-a-shard.md) | Every condition is checked at the act, and no answer skips the commit | Current |
 | [Damaged rows](decisions/damaged-rows.md) | How one costs one player, and who may replace it | Current |
 | [Finding a step's events](decisions/finding-events.md) | Why rules must announce each, after five ways of guessing | Current |

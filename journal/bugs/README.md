@@ -10,6 +10,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
+| [`given-up-put-lands-late`](given-up-put-lands-late.md) | Mended |
 | [`stale-server-forwards`](stale-server-forwards.md) | Mended |
 | [`confirmed-after-last-count`](confirmed-after-last-count.md) | Mended |
 | [`server-repeats-batch`](server-repeats-batch.md) | Mended |
@@ -123,7 +124,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
 | [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Open |
 | [`writer-makes-half-a-change`](writer-makes-half-a-change.md) | Open |
-| [`stepped-repeat-kicks-again`](stepped-repeat-kicks-again.md) | Open |
+| [`stepped-repeat-kicks-again`](stepped-repeat-kicks-again.md) | Mended |
+| [`frame-dated-by-one-clock`](frame-dated-by-one-clock.md) | Mended |
 
 ### Tools that mislead
 

@@ -25,4 +25,4 @@ Imports are [safe already](late-import.md). While either server has no agreed da
 
 The project's own client is in [`client-repeat-undoes-fact`](client-repeat-undoes-fact.md) and [`release-sends-no-key`](release-sends-no-key.md).
 
-A backend's own command that a balancer holds back until its key is forgotten is applied again, as the guide says. A release with `accept_loss` gives steps up before its key is looked at, if their replay has ended a server.
+A backend's own command that a balancer held back until its key was forgotten was applied again, until [each needed a deadline](given-up-put-lands-late.md). A release with `accept_loss` gives steps up before its key is looked at, if their replay has ended a server.

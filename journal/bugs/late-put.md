@@ -15,7 +15,7 @@ The change now expires 1.7 s after it was passed on, by the servers' agreed date
 ## Elsewhere
 
 A change that waits in its own server's queue is dropped with its request, and the same condition covers its commit.
-A request that the backend itself gives up can still arrive late, since it has no date. Only `if_revision` or a key guards that, as the guide says.
+A request that the backend itself gives up could still arrive late, until [each needed a deadline](given-up-put-lands-late.md).
 
 ## Tests
 

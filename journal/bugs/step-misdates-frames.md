@@ -24,7 +24,7 @@ The status's list of failovers uses it too. By reading, so do the frames of a se
 
 ## Fix
 
-Between two votes, frames and failovers go by the last agreed date. A new subscriber waits up to a second for the first. A server that has never had a date, as in a tie of clocks, still shows its own.
+Between two votes, frames and failovers go by the last agreed date. A new subscriber waits up to a second for the first. A server that has never had a date, as in a tie of clocks, still showed its own, which became [`frame-dated-by-one-clock`](frame-dated-by-one-clock.md).
 
 ## Test
 

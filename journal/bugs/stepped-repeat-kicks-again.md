@@ -1,6 +1,6 @@
 # `stepped-repeat-kicks-again`
 
-Open. A late copy of a kick, with the `Idempotency-Key` of one that is done, kicks a player who has come back, if most clocks are stepped forward by over a second while that copy waits out its two seconds. The player needs a new token. No progress is lost.
+Mended. A late copy of a kick, with the `Idempotency-Key` of one that was done, kicked a player who had come back, if most clocks were stepped forward by over a second while that copy waited out its two seconds. The player needed a new token. No progress was lost.
 
 A tester, a model, found it by reading the fix of [`kick-misses-stepped-token`](kick-misses-stepped-token.md), and showed it with real processes and libfaketime.
 
@@ -22,10 +22,20 @@ That happened in 6 runs of 7. With no step (`--control`) the player played on in
 
 By reading, if that second kick fails with 503, the backend's repeat finds its key done, and gets 204 with the bar of the old date. That was not run.
 
-## Proposed cure
+## Fix
 
-Have the leader say whether the key was done already, and kick again only if it was not. Do not undo the fix: the bug that it mends needs no late copy, and lets a banned player in.
+The leader now says whether the key was done already, and the route kicks again only if it was not. [The deadline](../decisions/deadlines.md) alone would not do, since the copy may come well within it.
 
-## Test
+The second kick has no deadline. The step may have carried the date past the first one's, and to stop there would leave the bar at the old date.
 
-[The tester's script](../../testing/reproductions/record/stepped-repeat-kicks-again.py) is expected to fail.
+## What is left
+
+A server's own repeat through a failover can also find the key done. If the clocks are stepped forward in those same seconds, the kick may miss the latest tokens. That is by reading.
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/stepped-repeat-kicks-again.py), and `a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_since` for the leader's answer.
+
+## Cost
+
+Servers have one more answer to give each other.

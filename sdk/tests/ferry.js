@@ -39,7 +39,8 @@ function shootOnLine([colour, line]) {
 
 async function putDown(cluster, { session }, at) {
   const body = JSON.stringify({ key: crypto.randomUUID(), command: { at: at.map((metres) => Math.round(metres * 1000)) } });
-  const headers = { authorization: `Bearer ${cluster.adminToken()}`, 'content-type': 'application/json' };
+  const notAfter = String(Math.round(Date.now() / 10) + 6000);
+  const headers = { authorization: `Bearer ${cluster.adminToken()}`, 'content-type': 'application/json', 'surefoot-not-after': notAfter };
   const ask = (address) => fetch(`http://${address}/v1/players/${session}/commands`, { method: 'POST', headers, body });
   assert.ok((await Promise.any(cluster.servers().map(ask))).ok);
 }

@@ -176,6 +176,11 @@ impl Studio {
         send_signal(self.store.as_ref().unwrap(), "STOP");
     }
 
+    #[allow(dead_code, reason = "not every test program that includes this file thaws the store")]
+    pub fn thaw_store(&mut self) {
+        send_signal(self.store.as_ref().unwrap(), "CONT");
+    }
+
     pub fn kill_store(&mut self) {
         let mut store = self.store.take().unwrap();
         store.kill().and_then(|()| store.wait()).unwrap();

@@ -59,6 +59,10 @@ pub trait Host {
     async fn sleep(&self, span: Duration);
     /// The date that the servers agree on.
     async fn unix_ms(&self) -> Result<u64>;
+    /// When the backend gives up the request that the calling task serves.
+    fn deadline_unix_ms(&self) -> Option<u64> {
+        None
+    }
     /// Any number.
     fn random(&self) -> usize;
     /// Is told after each round of the keeper why facts cannot change here, if they cannot.

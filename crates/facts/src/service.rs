@@ -61,7 +61,7 @@ pub(crate) struct Way {
     pub accepts_loss: bool,
     /// Who is to make them if they lose a race here.
     pub writer: Option<ServerId>,
-    /// See [`PassedOn`].
+    /// No commit may begin later. It is the request's deadline, or that of a [`PassedOn`].
     pub expires_unix_ms: Option<u64>,
 }
 
@@ -132,7 +132,8 @@ impl<H: Host> Service<H> {
 
     /// Returns the facts that were put, once the store has the edits, and it would show if the store lost them.
     pub async fn change(&self, edits: Vec<Edit>) -> Answer<Vec<Record>> {
-        self.submit(edits, Way { writer: self.host.writer().await, ..Way::default() }).await
+        let (writer, expires_unix_ms) = (self.host.writer().await, self.host.deadline_unix_ms());
+        self.submit(edits, Way { writer, expires_unix_ms, ..Way::default() }).await
     }
 
     /// The same, as the writer.
@@ -143,7 +144,8 @@ impl<H: Host> Service<H> {
 
     /// Gives up whatever the store has lost, but only if the edits are made.
     pub async fn accept_loss(&self, edits: Vec<Edit>) -> Answer<Vec<Record>> {
-        let way = Way { accepts_loss: true, ..Way::default() };
+        let way =
+            Way { accepts_loss: true, writer: None, expires_unix_ms: self.host.deadline_unix_ms() };
         // This word is for when servers are away. If the store loses it, the doubt only comes back.
         if edits.iter().all(|it| it.name.starts_with(receipts::PREFIX)) {
             let made = self.ask(|reply| Job::Change(Change { edits, way, reply })).await;

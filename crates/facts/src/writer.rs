@@ -29,6 +29,7 @@ impl<H: Host> Service<H> {
     pub(crate) async fn pass_on(&self, writer: ServerId, edits: Vec<Edit>) -> Answer<Vec<Record>> {
         let host = &self.host;
         let expires_unix_ms = host.unix_ms().await.map_err(Refusal::unavailable)? + LIFE_MS;
+        let expires_unix_ms = expires_unix_ms.min(host.deadline_unix_ms().unwrap_or(u64::MAX));
         let (change, expired_at) = (PassedOn { edits, expires_unix_ms }, host.now() + PATIENCE);
         let why = match host.within(PATIENCE, host.pass_on(writer, change)).await {
             Some(Ok(answer)) => return answer,

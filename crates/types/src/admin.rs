@@ -123,7 +123,7 @@ pub enum Request {
     Bar { session: SessionId, before_unix_ms: u64, quarantined: bool },
     /// Counts the shard's players whose visits have yet to end in the store. Gives [`Response::Online`].
     Visiting { shard: ShardId },
-    /// Does `act`, unless the shard has lately done one with this key. Gives [`Response::Done`] either way.
+    /// Does `act`, unless the shard has lately done one with this key. Gives [`Response::Done`] or [`Response::DoneBefore`].
     Once { session: SessionId, key: u64, act: Act },
     /// A [`Request::Read`] that fails with [`Failure::TooLarge`] for a player with many commands.
     ReadIfSmall { session: SessionId },
@@ -213,6 +213,8 @@ pub enum Response {
     Events(EventPage),
     /// See [`Request::Visitors`].
     Visitors(Moment, Vec<SessionId>),
+    /// An earlier [`Request::Once`] had this key, so this one did nothing.
+    DoneBefore,
 }
 
 /// Why a request failed.

@@ -42,10 +42,11 @@ fn a_bot_that_is_no_poisoner_is_left_in_quarantine_and_fails_the_trial() {
     let hex = String::from_iter(bytes_of(&command).iter().map(|it| format!("{it:02x}")));
     let backend = format!(
         r#"
-import http.client, os, tomllib
+import http.client, os, time, tomllib
 key = tomllib.load(open(os.environ["SUREFOOT_SECRETS"], "rb"))["admin"][0]
 link = http.client.HTTPConnection(os.environ["SUREFOOT_CLUSTER"].split(",")[0])
 headers = {{"Authorization": "Bearer " + key, "Content-Type": "application/json"}}
+headers["Surefoot-Not-After"] = str(int(time.time() + 600) * 100)
 link.request("POST", "/v1/players/7/commands", '{{"key": "k", "hex": "{hex}"}}', headers)
 assert link.getresponse().status == 200"#
     );

@@ -30,6 +30,7 @@ fn http(rig: &Rig, path: &str, bearer: &str, body: Option<&str>) -> (u16, String
     let client = Client::builder().no_proxy().build().unwrap();
     let url = format!("http://{}{path}", rig.configs[0].admin.bind);
     let request = body.map_or(client.get(&url), |body| client.post(&url).body(body.to_owned()));
+    let request = request.header("surefoot-not-after", crate::deadlines::in_seconds(600));
     let response = request.header("content-type", "application/json").bearer_auth(bearer).send();
     response.map(|it| (it.status().as_u16(), it.text().unwrap())).unwrap()
 }

@@ -65,6 +65,22 @@ fn frames_are_dated_by_the_clusters_clocks() {
 }
 
 #[test]
+fn a_server_that_has_agreed_on_no_date_gives_no_frame() {
+    let mut rig = Rig::started(3);
+    rig.stop_all();
+    rig.start_with_its_clock_off_by(0, "+1d");
+    wait_until("it says why", || match rig.admin(0).feed(&Subscription::default()) {
+        Ok(mut frames) => panic!("it gave {:?}", frames.next()),
+        Err(why) => why.to_string().contains("date"),
+    });
+    (1..3).for_each(|server| rig.start(server));
+    wait_until("it has a date", || rig.admin(0).world_time().is_ok());
+    let frame = rig.admin(0).feed(&Subscription::default()).unwrap().next().unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(frame.unix_ms.abs_diff(now) < 60_000, "{} at {now}", frame.unix_ms);
+}
+
+#[test]
 fn no_frame_is_dated_by_a_clock_that_has_just_stepped() {
     let mut rig = Rig::new(3);
     (0..2).for_each(|server| rig.start(server));

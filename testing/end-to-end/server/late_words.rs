@@ -42,7 +42,7 @@ fn holding_a_change(server: SocketAddr, answer: &'static [u8]) -> (SocketAddr, R
     std::thread::spawn(move || {
         for mut link in listener.incoming().map(Result::unwrap) {
             let request = read_request(&link);
-            if request.starts_with("POST") {
+            if !request.is_empty() && !request.starts_with("GET") {
                 keep.send(request).unwrap();
                 return link.write_all(answer).unwrap();
             } else if !request.is_empty() {
@@ -99,4 +99,28 @@ fn no_word_of_an_operator_is_taken_after_its_client_has_turned_to_another_server
             });
         }
     });
+}
+
+#[test]
+fn no_try_of_a_call_that_has_failed_acts_afterwards() {
+    let rig = Rig::started(3);
+    let (admin, server) = (rig.admin(0), rig.configs[0].admin.bind);
+    let alice = Player::playing(&admin, ALICE);
+    let calls: [fn(&AdminClient) -> bool; 3] = [
+        |it| it.send_command(ALICE, &crate::api::teleport("late", 0.0)).is_err(),
+        |it| it.kick(ALICE).is_err(),
+        |it| it.delete(ALICE, "late").is_err(),
+    ];
+    std::thread::scope(|scope| {
+        for fails in calls {
+            let (balancer, held) = holding_a_change(server, BAD_GATEWAY);
+            let client = admin.with_servers(&[balancer]);
+            scope.spawn(move || {
+                assert!(fails(&client));
+                let answer = pass_on(server, &held.try_recv().unwrap());
+                assert!(answer.contains("too long on its way"), "{answer}");
+            });
+        }
+    });
+    alice.plays_on();
 }

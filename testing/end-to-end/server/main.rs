@@ -12,6 +12,7 @@ mod crowd;
 #[path = "../../../crates/store/tests/stores/database.rs"]
 #[allow(dead_code, reason = "the store's own tests use the rest")]
 mod database;
+mod deadlines;
 mod eras;
 #[path = "../../../crates/coordinator/tests/kv/etcd_cluster.rs"]
 #[allow(dead_code, reason = "the coordinator's own tests use the rest")]

@@ -13,6 +13,7 @@ use surefoot_node::status::StoreHealth;
 use surefoot_server::api::EventsRequest;
 
 use crate::api::teleport;
+use crate::deadlines::in_seconds;
 use crate::player::Player;
 use crate::rig::Rig;
 use crate::wait_until;
@@ -23,7 +24,8 @@ const ALICE: SessionId = SessionId(7);
 fn request(rig: &Rig, method: Method, path: &str) -> RequestBuilder {
     let client = Client::builder().no_proxy().timeout(Duration::from_secs(120)).build().unwrap();
     let url = format!("http://{}{path}", rig.configs[0].admin.bind);
-    client.request(method, url).bearer_auth(rig.secrets.admin[0].reveal())
+    let request = client.request(method, url).header("Surefoot-Not-After", in_seconds(600));
+    request.bearer_auth(rig.secrets.admin[0].reveal())
 }
 
 fn answer(request: RequestBuilder) -> (u16, Value) {
@@ -35,8 +37,10 @@ fn answer(request: RequestBuilder) -> (u16, Value) {
 fn begin(rig: &Rig, method_and_path: &str, body: &str) -> TcpStream {
     let mut link = TcpStream::connect(rig.configs[0].admin.bind).unwrap();
     let (secret, length) = (rig.secrets.admin[0].reveal(), body.len());
+    let not_after = in_seconds(600);
     let request = format!(
         "{method_and_path} HTTP/1.1\r\nHost: surefoot\r\nAuthorization: Bearer {secret}\r\n\
+         Surefoot-Not-After: {not_after}\r\n\
          Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}"
     );
     link.write_all(request.as_bytes()).unwrap();

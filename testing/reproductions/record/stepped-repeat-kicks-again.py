@@ -25,7 +25,8 @@ def start_with_a_clock(c: Cluster, host: int) -> None:
 def kick(c: Cluster) -> int:
     secret = re.findall(r'admin = \["([^"]*)', c.secrets.read_text())[0]
     link = http.client.HTTPConnection(ip(1), 7600, 15)
-    link.request("POST", f"/v1/players/{PLAYER}/kick", None, {"Authorization": f"Bearer {secret}", "Idempotency-Key": "ticket-1"})
+    headers = {"Authorization": f"Bearer {secret}", "Idempotency-Key": "ticket-1", "Surefoot-Not-After": str(int(time.time() + 600) * 100)}
+    link.request("POST", f"/v1/players/{PLAYER}/kick", None, headers)
     return link.getresponse().status
 
 

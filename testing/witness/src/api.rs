@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use reqwest::blocking::Client;
@@ -36,7 +36,9 @@ impl Api {
             None => self.http.get(url),
             Some(body) => {
                 let post = self.http.post(url).header("content-type", "application/json");
-                post.body(body.to_string())
+                // The deadline is far off, so that only its key keeps a late copy from acting again.
+                let not_after = (UNIX_EPOCH.elapsed()?.as_secs() + 600) * 100;
+                post.header("surefoot-not-after", not_after).body(body.to_string())
             }
         };
         let answer = request.bearer_auth(&self.token).timeout(Duration::from_millis(600)).send();

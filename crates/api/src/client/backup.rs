@@ -28,7 +28,7 @@ impl AdminClient {
         how: EventsImport,
     ) -> Result<(), AdminError> {
         let path = format!("/v1/shards/{}/events", shard.0);
-        self.send(Method::PUT, &path, |it| it.query(&how).json(unread)).map(drop)
+        self.change(Method::PUT, &path, |it| it.query(&how).json(unread), Ok).map(drop)
     }
 
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.
@@ -44,7 +44,7 @@ impl AdminClient {
 
     /// Puts up to 4,096 exported facts back, all together.
     pub fn import_facts(&self, facts: &[&Fact], how: FactsImport) -> Result<(), AdminError> {
-        self.send(Method::POST, "/v1/import-facts", |it| it.query(&how).json(facts)).map(drop)
+        self.change(Method::POST, "/v1/import-facts", |it| it.query(&how).json(facts), Ok).map(drop)
     }
 
     /// Each shard's present moment, and who is connected.

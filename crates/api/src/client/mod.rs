@@ -37,13 +37,15 @@ const WHOLE_STORE: Duration = Duration::from_secs(600);
 const NAMES_NO_ORIGIN: &str = "the server's answer lacks the header `surefoot-cluster`: if it runs an earlier release, use that release's command";
 
 /// Makes one try, at the server with this URL.
-type Sender = fn(&AdminClient, &str, RequestBuilder) -> Result<Response, AdminError>;
+trait Sender: FnMut(&AdminClient, &str, RequestBuilder) -> Result<Response, AdminError> {}
+
+impl<F: FnMut(&AdminClient, &str, RequestBuilder) -> Result<Response, AdminError>> Sender for F {}
 
 /// Talks to whichever of its servers answers. Every call is safe to repeat, so each moves on to
 /// the next server if one fails. Clones share their connections.
 ///
-/// A try that got no answer does nothing once its call has succeeded. For that, a release, a drain, a
-/// retirement and an operator's word on a loss wait up to 12 s before they move on or fail.
+/// A try that got no answer does nothing once its call has returned. For that, a change waits up to 15 s
+/// before it fails, and a release or an operator's word also waits so long before it moves on.
 #[derive(Clone)]
 pub struct AdminClient {
     http: Client,
@@ -53,6 +55,7 @@ pub struct AdminClient {
     /// Since when every answer about the events of each part has lacked shards.
     lacks_shards_since: Arc<Mutex<BTreeMap<world::Part, Instant>>>,
     command_patience: Duration,
+    time: Arc<late_copies::KnownTime>,
     /// If the client keeps to one origin, that of its first answer.
     origin: Option<Arc<OnceLock<Origin>>>,
 }
@@ -137,6 +140,7 @@ impl AdminClient {
             preferred,
             lacks_shards_since: Arc::default(),
             command_patience: PATIENT,
+            time: Arc::default(),
             origin: None,
         })
     }
@@ -241,25 +245,25 @@ impl AdminClient {
     ) -> Result<Commanded, AdminError> {
         let path = format!("/v1/players/{session}/commands");
         let finish = |it: RequestBuilder| it.json(request).timeout(self.command_patience);
-        self.call(Method::POST, &path, finish)
+        self.change(Method::POST, &path, finish, Response::json)
     }
 
     /// Ends a player's connection, and bars the tokens that it has used.
     pub fn kick(&self, session: SessionId) -> Result<(), AdminError> {
-        self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
+        self.change(Method::POST, &format!("/v1/players/{session}/kick"), |it| it, Ok).map(drop)
     }
 
     /// Kicks a player, unless a kick with this key has done so. Use it if you repeat a call that has failed.
     pub fn kick_once(&self, session: SessionId, key: &str) -> Result<(), AdminError> {
         let path = format!("/v1/players/{session}/kick");
         let finish = |it: RequestBuilder| it.headers(late_copies::key_of(key.as_bytes()));
-        self.send(Method::POST, &path, finish).map(drop)
+        self.change(Method::POST, &path, finish, Ok).map(drop)
     }
 
     /// Deletes a player, unless a deletion with this key has done so already.
     pub fn delete(&self, session: SessionId, key: &str) -> Result<(), AdminError> {
         let path = format!("/v1/players/{session}");
-        self.send(Method::DELETE, &path, |it| it.query(&[("key", key)])).map(drop)
+        self.change(Method::DELETE, &path, |it| it.query(&[("key", key)]), Ok).map(drop)
     }
 
     /// What has become of up to [`MAX_BULK`] confirmed commands.
@@ -336,7 +340,7 @@ impl AdminClient {
         &self,
         path: &str,
         finish: impl FnOnce(RequestBuilder) -> RequestBuilder,
-        send: Sender,
+        mut send: impl Sender,
     ) -> Result<Response, AdminError> {
         // This finds a server that answers.
         self.status()?;
@@ -395,7 +399,18 @@ impl AdminClient {
                 .body(body.clone())
                 .timeout(patience)
         };
-        self.call(Method::POST, "/v1/import", finish)
+        let path = "/v1/import";
+        // A repeat does no harm, unless it puts a player back in quarantine who has been released.
+        match players.iter().any(|it| it.quarantined) {
+            true => self.try_each_server(
+                Method::POST,
+                path,
+                finish,
+                Self::send_expiring,
+                Response::json,
+            ),
+            false => self.change(Method::POST, path, finish, Response::json),
+        }
     }
 
     /// Subscribes to the feed. It ends when the connection does.
@@ -489,7 +504,7 @@ impl AdminClient {
         method: Method,
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
-        send: Sender,
+        mut send: impl Sender,
         read: fn(Response) -> reqwest::Result<T>,
     ) -> Result<T, AdminError> {
         let key = if method.is_safe() { HeaderMap::new() } else { late_copies::new_key() };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use reqwest::blocking::RequestBuilder;
+use reqwest::blocking::{RequestBuilder, Response};
 use reqwest::{Method, StatusCode};
 use surefoot_game::WorldTime;
 
@@ -37,7 +37,7 @@ impl AdminClient {
             }
         }
         let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
-        self.call(Method::POST, "/v1/facts", finish)
+        self.change(Method::POST, "/v1/facts", finish, Response::json)
     }
 
     /// Goes on with the store's facts, even if it has lost confirmed changes of them.
@@ -83,7 +83,8 @@ impl AdminClient {
     /// the client then asks another server.
     pub fn commands(&self, batch: &[BatchedCommand]) -> Result<Vec<CommandAnswer>, AdminError> {
         let finish = |it: RequestBuilder| it.json(batch).timeout(self.command_patience);
-        let answers: Vec<CommandAnswer> = self.call(Method::POST, "/v1/commands", finish)?;
+        let answers: Vec<CommandAnswer> =
+            self.change(Method::POST, "/v1/commands", finish, Response::json)?;
         if answers.iter().any(|it| it.status == StatusCode::SERVICE_UNAVAILABLE) {
             self.find_another_server();
         }

@@ -93,7 +93,8 @@ fn a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_
         (0..4).for_each(|_| cluster.run(250));
     }
     for (key, is_held) in [(1, true), (2, false)] {
-        assert_eq!(answer(&mut cluster, release(key)), Response::Done);
+        let done = if is_held { Response::DoneBefore } else { Response::Done };
+        assert_eq!(answer(&mut cluster, release(key)), done);
         let player = crate::restores::read(&mut cluster, session).unwrap();
         assert_eq!(
             (player.quarantined, player.commands.unwrap().pending.len()),

@@ -79,6 +79,10 @@ impl Host for Server {
         tokio::time::sleep(span).await
     }
 
+    fn deadline_unix_ms(&self) -> Option<u64> {
+        crate::hub::deadline::unix_ms()
+    }
+
     async fn unix_ms(&self) -> Result<u64> {
         self.hub.unix_ms().await.context(NO_DATE)
     }

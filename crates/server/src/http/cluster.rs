@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use futures::future::join_all;
+use surefoot_api::protocol::NOT_AFTER;
 use surefoot_coordinator::Stage;
 use surefoot_net::LinkState;
 use surefoot_node::map::{Cluster, ServerId, WorkerId};
@@ -14,8 +15,8 @@ use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 
 use super::caller::Shared;
 use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StatusQuery, StoreStatus};
-use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
+use crate::hub::{Hub, deadline};
 
 const ANSWERS_WITHIN: Duration = Duration::from_millis(300);
 /// Gossip has called a silent server down by this long after it failed to answer.
@@ -125,13 +126,18 @@ pub async fn constants(State(hub): Shared) -> Json<Cluster> {
 #[utoipa::path(post, path = "/v1/servers/{id}/drain", tag = "operate", params(("id" = u16, Path)),
     responses((status = 202, description = "It has begun"),
         (status = 404, description = "There is no such server")))]
-pub async fn drain(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode> {
+pub async fn drain(
+    State(hub): Shared,
+    Path(id): Path<u16>,
+    headers: HeaderMap,
+) -> Answer<StatusCode> {
     if ServerId(id) == hub.me.id {
         hub.drain_for_good();
         return Ok(StatusCode::ACCEPTED);
     }
     let call = hub.call(reqwest::Method::POST, ServerId(id), &format!("/v1/servers/{id}/drain"));
     let call = call.ok_or_else(|| Refusal::not_found(format!("there is no server {id}")))?;
+    let call = call.header(NOT_AFTER, &headers[NOT_AFTER]);
     match call.timeout(Duration::from_secs(2)).send().await.and_then(|it| it.error_for_status()) {
         Ok(_) => Ok(StatusCode::ACCEPTED),
         Err(error) => Err(Refusal::unavailable(format!("server {id} does not answer: {error}"))),
@@ -168,6 +174,7 @@ pub async fn retire(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCod
     } else if status.shards.iter().any(may_need_it) {
         return refuse("may have a copy that a shard still needs: see the status");
     }
+    deadline::check(&hub)?;
     tracing::warn!(id, "an operator is retiring a server");
     let retiring = tokio::task::spawn_blocking(move || hub.coordinator.retire(&server.member));
     match retiring.await.unwrap_or_else(|error| Err(error.into())) {

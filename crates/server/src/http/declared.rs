@@ -62,7 +62,11 @@ async fn check(
 }
 
 /// The routes between servers have no description.
-fn find<'a>(paths: &'a Paths, path: &MatchedPath, method: &Method) -> Option<&'a Operation> {
+pub(super) fn find<'a>(
+    paths: &'a Paths,
+    path: &MatchedPath,
+    method: &Method,
+) -> Option<&'a Operation> {
     let item = paths.paths.get(path.as_str())?;
     match *method {
         Method::GET | Method::HEAD => item.get.as_ref(),

@@ -22,9 +22,9 @@ use super::caller::Shared;
 use super::vouching::next_era;
 use super::{loss, store_loss, vouching};
 use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
-use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 use crate::hub::route::PATIENCE;
+use crate::hub::{Hub, deadline};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HEARD_OF_WITHIN: Duration = Duration::from_secs(2);
@@ -123,6 +123,7 @@ async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
 }
 
 async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
+    deadline::check_by_date(hub).await?;
     let deadline = Instant::now() + PATIENCE;
     let requests: Vec<_> = shards.iter().map(|&shard| Request::Era { shard }).collect();
     loop {
@@ -149,6 +150,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         if !absent_are_stopped && !absent_are_not_paused {
             refuse_if_a_leader_may_be_paused(hub, &status(hub).await?)?;
         }
+        deadline::check_by_date(hub).await?;
         moved = vouching::vouch(hub, doubt, word == Word::AcceptLoss, absent_are_stopped).await?;
     }
     let deadline = Instant::now() + PATIENCE;
@@ -166,6 +168,9 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
     judged.shards.retain(|it| !gaps.contains_key(&it.id));
     if moved.is_empty() && !absent_are_stopped && !absent_are_not_paused {
         refuse_if_a_leader_may_be_paused(hub, &judged)?;
+    }
+    if moved.is_empty() {
+        deadline::check_by_date(hub).await?;
     }
     let mut old_eras: BTreeMap<_, _> =
         stalled(&judged).map(|shard| (shard.id, shard.era)).collect();

@@ -62,8 +62,8 @@ pub async fn feed(
     let full =
         |_| Refusal::unavailable(format!("this server has {MAX_SUBSCRIBERS} subscribers already"));
     let _place = hub.quotas.subscribers.clone().try_acquire_owned().map_err(full)?;
-    // A server that has just started would date its first frames by its own clock.
-    hub.unix_ms().await;
+    // Subscribers go by the frames' dates, and one machine's clock may be wrong.
+    hub.await_last_unix_ms().await.ok_or_else(Refusal::no_date)?;
     let subscriber =
         Subscriber { hub, headers, wants, region, frames, frame, _place, local: BTreeMap::new() };
     let lines = stream::unfold(subscriber, async |mut subscriber| {
@@ -115,8 +115,8 @@ impl Subscriber {
         };
         let mut players = std::mem::take(&mut self.frame.players);
         players.clear();
-        let mut frame =
-            Frame { unix_ms: self.hub.shown_unix_ms(), players, missing_shards: vec![] };
+        let unix_ms = self.hub.last_unix_ms().expect("a subscription begins with a date");
+        let mut frame = Frame { unix_ms, players, missing_shards: vec![] };
         let responses = if self.wants.local == Some(true) {
             self.ask_locally(survey).await
         } else {

@@ -1,13 +1,11 @@
 //! Keeping a late copy of a backend's request from acting a second time.
 
-use axum::extract::{self, State};
 use axum::http::HeaderMap;
+use surefoot_api::protocol::KEY;
 use surefoot_api::protocol::random;
-use surefoot_api::protocol::{KEY, NOT_AFTER};
-use surefoot_game::{SessionId, WorldTime};
+use surefoot_game::SessionId;
 use surefoot_node::admin::{Act, Request};
 
-use super::caller::Shared;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 
@@ -33,21 +31,6 @@ pub fn once(session: SessionId, act: Act, headers: &HeaderMap) -> Answer<Request
     let hash = blake3::hash(&[&session.0.to_le_bytes()[..], &[kind], given].concat());
     let key = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
     Ok(Request::Once { session, key, act })
-}
-
-/// It must run after the body has been read, since that may be the part that was held up.
-pub async fn refuse_if_expired(
-    State(hub): Shared,
-    request: extract::Request,
-) -> Answer<extract::Request> {
-    let Some(text) = request.headers().get(NOT_AFTER) else { return Ok(request) };
-    let not_after = text.to_str().ok().and_then(|it| it.parse().ok()).map(WorldTime);
-    let not_after = not_after
-        .ok_or_else(|| Refusal::bad_request("`Surefoot-Not-After` must be a world time"))?;
-    if WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?) > not_after {
-        return Err(Refusal::unavailable("the request has been too long on its way"));
-    }
-    Ok(request)
 }
 
 /// The backend may have given up on this copy long ago, and have been answered by another server.

@@ -17,6 +17,7 @@ mod feed;
 mod figures;
 mod frame;
 pub mod keys;
+mod late_copies;
 mod loss;
 mod metrics;
 pub mod origin;
@@ -36,9 +37,7 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Method, StatusCode};
-use axum::middleware::{
-    Next, from_fn_with_state, map_request, map_request_with_state, map_response,
-};
+use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
 use futures::StreamExt;
@@ -70,7 +69,7 @@ const SMALL_BODY_BYTES: u64 = 1 << 10;
     info(
         title = "Surefoot",
         description = "Any server takes any request, and passes it to the shard's leader. Every \
-            request is safe to repeat. Every failure has a `Problem` as its body; after a 503, \
+            request is safe to repeat, and one that changes something needs a deadline. Every failure has a `Problem` as its body; after a 503, \
             the request may or may not have taken effect. Session IDs and ticks are 64-bit \
             numbers, written as decimal strings. Requests with the tag `views` go to a view \
             server's `--admin` port instead, with the `views` secret."
@@ -153,6 +152,7 @@ pub fn openapi(of_views: utoipa::openapi::OpenApi) -> String {
         .merge(figure_routes())
         .into_openapi()
         .merge_from(of_views);
+    late_copies::describe(&mut description.paths);
     for secret in ["admin", "figures", "views"] {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         description.components.get_or_insert_default().add_security_scheme(secret, bearer);
@@ -203,7 +203,7 @@ pub async fn decode_json(request: Request) -> Answer<Request> {
 
 async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
     let expires = headers.get(route::EXPIRES_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-    if expires.is_some() && hub.workers[0].date.unix_ms() > expires {
+    if expires.is_some() && hub.last_unix_ms() > expires {
         return Err(Refusal::unavailable("the requests have been too long on their way"));
     }
     let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
@@ -230,13 +230,15 @@ pub fn identity(config: &Config) -> Result<Option<Arc<Identity>>> {
 }
 
 pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
-    let refuse_if_expired = map_request_with_state(hub.clone(), keys::refuse_if_expired);
+    let described = Arc::new(guarded_routes().merge(batch_routes()).into_openapi().paths);
+    let guard_against_late_copies =
+        from_fn_with_state((hub.clone(), described), late_copies::enforce);
     let batches = batch_routes()
-        .route_layer(refuse_if_expired.clone())
+        .route_layer(guard_against_late_copies.clone())
         .route_layer(map_request(decode_json))
         .route_layer(from_fn_with_state(hub.clone(), yield_to_workers));
     let guarded = guarded_routes()
-        .route_layer(refuse_if_expired)
+        .route_layer(guard_against_late_copies)
         .route_layer(map_request(decode_json))
         .merge(batches);
     let guarded = declared::refusing_the_rest(guarded)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use surefoot_coordinator::Record;
 use surefoot_node::map::{Incarnation, Peer, Placement, ReplicaSet, ServerId};
@@ -30,11 +30,11 @@ type News = (Condition, u64);
 struct History {
     incarnations: BTreeMap<ServerId, Incarnation>,
     /// Each shard's replica set, and when the shard was claimed from it.
-    replica_sets: BTreeMap<ShardId, (ReplicaSet, Option<u64>)>,
+    replica_sets: BTreeMap<ShardId, (ReplicaSet, Option<Instant>)>,
 }
 
 impl History {
-    fn update(&mut self, now: u64, record: Record) -> Option<Move> {
+    fn update(&mut self, now: Instant, record: Record) -> Option<Move> {
         if let Record::Member(member) = &record {
             self.incarnations.insert(member.id, member.incarnation);
         }
@@ -45,12 +45,12 @@ impl History {
         };
         let leader = replica_set.leader;
         let before = self.replica_sets.remove(&shard);
-        let claimed_unix_ms = before.as_ref().and_then(|(_, claimed)| *claimed).unwrap_or(now);
-        self.replica_sets.insert(shard, (replica_set, claim.map(|_| claimed_unix_ms)));
+        let claimed_at = before.as_ref().and_then(|(_, claimed)| *claimed).unwrap_or(now);
+        self.replica_sets.insert(shard, (replica_set, claim.map(|_| claimed_at)));
         let (old, _) = before.filter(|(old, _)| old.leader != leader)?;
         // A replica set of which nobody is left was restarted, with the whole cluster.
         let remains = |it: Peer| self.incarnations.get(&it.worker.server) == Some(&it.incarnation);
-        let moved = Move { from: old.leader, to: leader, claimed_unix_ms, done_unix_ms: now };
+        let moved = Move { from: old.leader, to: leader, claimed_at, done_at: now };
         old.members().any(remains).then_some(moved)
     }
 }
@@ -59,9 +59,8 @@ impl History {
 pub async fn track(hub: Arc<Hub>) {
     let (sender, mut moves) = unbounded_channel();
     let mut history = History::default();
-    let dating = hub.clone();
     hub.coordinator.subscribe(move |record| {
-        history.update(dating.shown_unix_ms(), record).map(|moved| sender.send(moved));
+        history.update(Instant::now(), record).map(|moved| sender.send(moved));
     });
     let mut batch = Vec::new();
     while moves.recv_many(&mut batch, usize::MAX).await > 0 {
@@ -82,11 +81,20 @@ async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
         for moved in moves.extract_if(.., |moved| verdict(moved).is_some()) {
             if verdict(&moved) == Some(true) {
                 let pause = load_of(&servers, moved.to).map_or(0, |(it, _)| it.takeover_pause_ms);
-                let took_ms = moved.done_unix_ms.saturating_sub(moved.claimed_unix_ms);
-                hub.failovers.add(moved, took_ms.max(pause.into()));
+                let took_ms = (moved.done_at - moved.claimed_at).as_millis() as u64;
+                hub.failovers.add(moved, took_ms.max(pause.into()), first_date(&hub).await);
             }
         }
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A failover is listed only once the servers have agreed on a date, since one machine's clock may be wrong.
+async fn first_date(hub: &Hub) -> u64 {
+    loop {
+        if let Some(unix_ms) = hub.await_last_unix_ms().await {
+            return unix_ms;
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The recent failovers, as the status lists them.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use surefoot_node::map::Peer;
@@ -18,8 +19,8 @@ pub struct Failovers(Mutex<VecDeque<Failover>>);
 pub struct Move {
     pub from: Peer,
     pub to: Peer,
-    pub claimed_unix_ms: u64,
-    pub done_unix_ms: u64,
+    pub claimed_at: Instant,
+    pub done_at: Instant,
 }
 
 impl Failovers {
@@ -27,8 +28,10 @@ impl Failovers {
         self.0.lock().iter().cloned().collect()
     }
 
-    /// The shard's players were without a leader for `paused_ms`.
-    pub fn add(&self, Move { from, claimed_unix_ms, done_unix_ms, .. }: Move, paused_ms: u64) {
+    /// The shard's players were without a leader for `paused_ms`. `unix_ms` is the present date.
+    pub fn add(&self, Move { from, claimed_at, done_at, .. }: Move, paused_ms: u64, unix_ms: u64) {
+        let [claimed_unix_ms, done_unix_ms] =
+            [claimed_at, done_at].map(|it| unix_ms.saturating_sub(it.elapsed().as_millis() as u64));
         let (from, mut recent) = (from.worker.server, self.0.lock());
         let ongoing = recent.iter_mut().rfind(|it| {
             it.from == from && claimed_unix_ms < it.at_unix_ms + it.took_ms + SAME_FAILOVER_MS

@@ -1,5 +1,6 @@
 //! What the threads that are not workers share: who this server is, and how to reach its workers.
 
+pub mod deadline;
 pub mod failover_watch;
 pub mod failovers;
 pub mod members;
@@ -119,9 +120,17 @@ impl Hub {
         date.unix_ms()
     }
 
-    /// For a date that is only shown, and decides nothing: this machine's, until one has been agreed.
-    pub fn shown_unix_ms(&self) -> u64 {
-        self.workers[0].date.last_unix_ms().unwrap_or_else(crate::process::unix_ms)
+    /// The same, or between two agreements what the last one would say by now. `None` until the first.
+    pub fn last_unix_ms(&self) -> Option<u64> {
+        self.workers[0].date.last_unix_ms()
+    }
+
+    /// [`Hub::last_unix_ms`], but a server that has just started gets a moment to agree on one.
+    pub async fn await_last_unix_ms(&self) -> Option<u64> {
+        match self.last_unix_ms() {
+            None => self.unix_ms().await,
+            known => known,
+        }
     }
 
     /// Every worker's figures, unless one is stuck or has stopped.

@@ -18,7 +18,7 @@ use surefoot_wire::ShardId;
 use tokio::sync::oneshot::error::TryRecvError::Empty;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Hub, Leaders};
+use super::{Hub, Leaders, deadline};
 
 /// Where servers take [`ForwardedRequest`]s from each other. It is not part of the public API.
 /// The answer is one COBS frame for each request, with its place in the list and its [`Outcome`].
@@ -133,6 +133,7 @@ impl Hub {
                 answered_at = Instant::now();
             }
             if due == 0
+                || self.is_too_late_for(requests)
                 || Instant::now() + RETRY_AFTER > deadline.at()
                 || gives_up(answered_at.elapsed())
             {
@@ -158,9 +159,12 @@ impl Hub {
     async fn attempt(&self, requests: &[Request], progress: &mut [Progress], deadline: &Deadline) {
         let (sent_at, groups) = (Instant::now(), self.address(requests, progress));
         // This server may have been frozen since its last attempt.
-        if sent_at > deadline.at() {
+        if sent_at > deadline.at() || self.is_too_late_for(requests) {
             return;
         }
+        // No copy may outlive this server's own patience, since its 503 tells the backend that it has given up.
+        let patience_ms = (deadline.at() - sent_at).as_millis() as u64;
+        let expires = self.last_unix_ms().map(|today| deadline::or_sooner(today + patience_ms));
         let attempts = groups.iter().map(|(&server, group)| async move {
             let forwarded_requests =
                 group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
@@ -170,7 +174,7 @@ impl Hub {
                     deadline.put_off()
                 });
             tokio::select! {
-                () = delivery => {}
+                () = deadline::within(expires, delivery) => {}
                 () = self.until_any_moves(group) => {}
                 () = deadline.passed() => {}
             }
@@ -186,6 +190,11 @@ impl Hub {
                 }
             }
         }
+    }
+
+    /// A leader takes each player's requests in order, so one that it is handed in time precedes any later one.
+    fn is_too_late_for(&self, requests: &[Request]) -> bool {
+        deadline::has_passed(self) && requests.iter().any(can_be_too_late)
     }
 
     /// Asks this server's own workers, once. Gives the outcomes in batches, each with its request's place.
@@ -300,10 +309,11 @@ impl Hub {
         let peers = self.coordinator.read(|map| map.members.len().saturating_sub(1));
         let _turn = self.quotas.forward_to(server, peers).await;
         if forwarded_requests.iter().any(|(_, it)| can_be_too_late(it))
-            && let Some(today) = self.workers[0].date.unix_ms()
+            && let Some(today) = self.last_unix_ms()
         {
             let life = FORWARD_LIFE + SLOWEST_BYTE * body.len() as u32;
-            call = call.header(EXPIRES_HEADER, today + life.as_millis() as u64);
+            call =
+                call.header(EXPIRES_HEADER, deadline::or_sooner(today + life.as_millis() as u64));
         }
         let call = call.body(body);
         let (mut answer, mut frame) = (call.send().await?.error_for_status()?, Vec::new());

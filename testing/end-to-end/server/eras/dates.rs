@@ -26,8 +26,10 @@ fn unix_ms() -> u64 {
 fn post(rig: &Rig, server: usize, path: &str, body: &str) -> TcpStream {
     let mut link = TcpStream::connect(rig.configs[server].admin.bind).unwrap();
     let (secret, length) = (rig.secrets.admin[0].reveal(), body.len());
+    let not_after = crate::deadlines::in_seconds(600);
     let request = format!(
         "POST {path} HTTP/1.1\r\nHost: surefoot\r\nConnection: close\r\nAuthorization: Bearer {secret}\r\n\
+         Surefoot-Not-After: {not_after}\r\n\
          Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}"
     );
     link.write_all(request.as_bytes()).unwrap();

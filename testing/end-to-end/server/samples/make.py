@@ -83,6 +83,7 @@ class World:
 
     def call(self, method: str, path: str, body: object = None) -> Any:
         headers = {"Authorization": f"Bearer {self.bearer}", "Content-Type": "application/json"}
+        headers["Surefoot-Not-After"] = str(int(time.time() + 600) * 100)
         data = None if body is None else json.dumps(body).encode()
         url = f"http://127.0.118.1:27600/v1/{path}"
         with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method)) as it:

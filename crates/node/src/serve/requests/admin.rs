@@ -128,7 +128,7 @@ fn with_player<G: Game>(
     run: Run<G>,
 ) {
     if is_done(serving, &request) {
-        return respond(serving, id, Response::Done);
+        return respond(serving, id, Response::DoneBefore);
     }
     if let Some(slot) = serving.find(session) {
         return run(serving, PendingOperation::Request(id, request), Found::InMemory(slot));
@@ -257,7 +257,7 @@ pub(in crate::serve) fn answer<G: Game>(
 ) {
     // Two copies may have waited for the same row.
     if is_done(serving, request) {
-        return respond(serving, id, Response::Done);
+        return respond(serving, id, Response::DoneBefore);
     }
     let (key, request) = match *request {
         Request::Once { session, key, act } => (Some(key), &act.on(session)),

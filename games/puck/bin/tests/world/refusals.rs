@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use serde_json::Value;
 use surefoot::server::Secrets;
 
+use super::late_copies::not_after;
 use super::*;
 
 #[test]
@@ -72,7 +73,7 @@ fn a_request_that_is_refused_accepts_no_loss() {
     let url = format!("http://{}/v1/facts", admin.status().unwrap().servers[0].member.admin);
     let accept_with = |put: Value| {
         let request = reqwest::blocking::Client::builder().no_proxy().build().unwrap().post(&url);
-        let request = request.bearer_auth(secrets.admin[0].reveal());
+        let request = request.bearer_auth(secrets.admin[0].reveal()).headers(not_after(600_000));
         request.json(&json!({ "accept_loss": true, "put": put })).send().unwrap().status()
     };
     let fact = |hex: &str, if_revision: u64| {
@@ -115,7 +116,10 @@ fn losing_the_answer(server: SocketAddr, then: impl FnOnce() + Send + 'static) -
 #[test]
 fn a_conditional_change_whose_answer_is_lost_is_confirmed_by_the_next_server_and_made_once() {
     let mut studio = Studio::new();
-    let servers = studio.serve(server).status().unwrap().servers;
+    let admin = studio.serve(server);
+    let servers = admin.status().unwrap().servers;
+    // The client now knows the time, so the change is the first request whose answer can be lost.
+    admin.change_facts([("a".into(), None)]).unwrap();
     let claim = ["a", "b"].map(|name| {
         let (name, request) = door(name, OpenDoor::region(), WorldTime(1));
         (name, request.map(|it| FactRequest { if_revision: Some(0), ..it }))
@@ -125,8 +129,7 @@ fn a_conditional_change_whose_answer_is_lost_is_confirmed_by_the_next_server_and
         tell.send(rival.facts().unwrap()).unwrap();
         rival.change_facts([("a".into(), None)]).unwrap();
     });
-    let secrets = Secrets::load(Some(&studio.path("secrets.toml"))).unwrap();
-    let admin = AdminClient::new(&[lossy, servers[1].member.admin], &secrets.admin[0]).unwrap();
+    let admin = admin.with_servers(&[lossy, servers[1].member.admin]);
     let saved = admin.change_facts(claim.clone()).unwrap();
     assert_eq!(saved, told.try_recv().unwrap());
     assert_eq!(admin.facts().unwrap(), saved[1..]);
@@ -145,7 +148,7 @@ fn a_late_copy_of_a_refused_change_is_refused_too() {
         let request = request.bearer_auth(secrets.admin[0].reveal()).header("Idempotency-Key", key);
         let (point, hex) = ([0; 3], "00".repeat(size_of::<OpenDoor>()));
         let fact = json!({ "min_mm": point, "max_mm": point, "hex": hex, "if_revision": 0 });
-        let answer = request.json(&fact).send().unwrap();
+        let answer = request.headers(not_after(600_000)).json(&fact).send().unwrap();
         (answer.status(), answer.text().unwrap())
     };
     admin.change_facts([door("flag", OpenDoor::region(), WorldTime(1))]).unwrap();

@@ -1,0 +1,41 @@
+//! The deadline of the request that this task serves.
+//!
+//! The HTTP layer sets it (`http/late_copies.rs`), and whatever hands a change to a leader, the store or the
+//! coordinator looks at it then. A request can wait for seconds between those two moments.
+
+use super::Hub;
+use super::problem::{Answer, Refusal};
+
+tokio::task_local! {
+    static NOT_AFTER_UNIX_MS: Option<u64>;
+}
+
+/// Runs `work` under this deadline, or under none.
+pub async fn within<T>(not_after_unix_ms: Option<u64>, work: impl Future<Output = T>) -> T {
+    NOT_AFTER_UNIX_MS.scope(not_after_unix_ms, work).await
+}
+
+pub fn unix_ms() -> Option<u64> {
+    NOT_AFTER_UNIX_MS.try_with(|it| *it).ok().flatten()
+}
+
+/// The earlier of the deadline and that date.
+pub fn or_sooner(unix_ms: u64) -> u64 {
+    self::unix_ms().map_or(unix_ms, |it| it.min(unix_ms))
+}
+
+pub fn has_passed(hub: &Hub) -> bool {
+    unix_ms().is_some_and(|not_after| hub.last_unix_ms() > Some(not_after))
+}
+
+/// [`check`], for an act that must not go ahead unjudged.
+pub async fn check_by_date(hub: &Hub) -> Answer<()> {
+    hub.await_last_unix_ms().await.ok_or_else(Refusal::no_date)?;
+    check(hub)
+}
+
+/// It passes if this server has never had a date.
+pub fn check(hub: &Hub) -> Answer<()> {
+    let why = "the request has been too long on its way: its `Surefoot-Not-After` has passed";
+    if has_passed(hub) { Err(Refusal::unavailable(why)) } else { Ok(()) }
+}
