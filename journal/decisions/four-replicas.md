@@ -60,3 +60,26 @@ It finds a counterexample to each of six flaws: one ack of three commits; one vo
 | 4 | three, with `resume` | 1 | 1 | 1 | 2 | 6,055,831 | `explore`, 13 s |
 
 It has no set with two learners, and no process that drops a replica.
+
+## What it costs, and the default
+
+The plan was to make three followers the default from nine servers up, unless that cost over 15% of capacity. [It costs more](../../reports/three-followers.md), so **the default stays two.**
+
+| Medians of three runs, nine servers | Direct | Bundled |
+| --- | --- | --- |
+| CPU for an input | +3%, within the noise | +3%, at the edge of the noise |
+| Median reply | +0.1 ms | +0.2 ms |
+| Bytes to followers | +42% | +47% |
+| **Players admitted** | **-23%** | **-34%** |
+
+We had guessed 6%, by counting only the follower's CPU. Nearly all of the cost is the reserve. A worker's heirs are its six neighbours. After one crash each carries 7/6 of its load, and after two that are neighbours, 7/5. That alone admits 17% fewer.
+Bundled inputs are so cheap that the work of the takeover sets the limit, and the share that is taken over at once grows from 1/6 to 2/5.
+
+A smaller reserve would not hold: at the bundled load that is admitted, two runs of three already missed T4, by a point at most. More neighbours would spread two crashes more thinly, at the price of emptier datagrams. That was not tried.
+Three zones already keep room for a third of the servers, so there three followers should cost little more than their CPU.
+
+## What is left
+
+- **A straggler that restarts before it has the epoch counts as a crash,** even with a sealed disk, and `resume` refuses it too. The simulator met that in 2 of 500 seeds with three servers out at once, where its operator wrongly chose `resume`. To trust such a disk would also trust one from another copy of the site.
+- **Only the preferred successor makes its deferred steps early.** If it dies with its leader, the next waits 120 ms for its turn and then makes them all.
+- **With four servers and one link cut for good,** the two at its ends can have only two followers. The status says `follower_missing`, though no copy would mend it.
