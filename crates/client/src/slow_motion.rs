@@ -41,10 +41,6 @@ pub(crate) fn draw_gap(rate: TimeRate, entropy: &mut Entropy) -> Duration {
 
 /// The mean time between two packets.
 fn gap(rate: TimeRate) -> Duration {
-    // A parked client only shows that it is still there.
-    if rate == TimeRate::LEAST {
-        return Duration::from_millis(800);
-    }
     rate.stretch(TICK * MAX_SEND_EVERY.into()).min(LONGEST_GAP)
 }
 

@@ -187,9 +187,7 @@ impl<G: Game> Client<G> {
     pub(super) fn note_stall(&mut self, now: Time, rate: TimeRate, order: (Epoch, u32)) {
         if self.connection.as_mut().is_some_and(|it| it.stall_heard(now, rate, order)) {
             self.round_trip.skipped_ticks = MAX_SEND_EVERY - 1;
-            let wakes = rate > self.round_trip.rate;
             self.follow_rate(now, rate, None);
-            self.connection.iter_mut().filter(|_| wakes).for_each(|it| it.send_now(now));
             if self.connection.as_ref().is_some_and(|it| !it.seems_closed(now)) {
                 self.drop_needless_login();
             }

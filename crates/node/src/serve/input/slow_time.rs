@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::Game;
 use surefoot_wire::notice::Notice;
-use surefoot_wire::{ShardId, Slot, TimeRate};
+use surefoot_wire::{Slot, TimeRate};
 
 use crate::serve::serving::Serving;
 
@@ -39,7 +39,6 @@ pub(super) fn obey_share<G: Game>(serving: &mut Serving<G>) {
         true if is_sent_to => share,
         _ => TimeRate::FULL,
     };
-    let rate = take_turns(serving.shard, now, rate);
     serving.replica.set_rate(now, rate);
     if rate.is_slow() {
         sweep.hold_fillers(now);
@@ -50,23 +49,7 @@ pub(super) fn obey_share<G: Game>(serving: &mut Serving<G>) {
         if is_stalled && !serving.cx.vitals.is_halted() && !serving.is_closed() {
             serving.replica.record_clock(serving.cx);
         }
-        if rate != old {
-            let slots = (0..serving.players.locals.len()).map(|at| Slot(at as u16));
-            slots.for_each(|slot| tell_of_stall(serving, slot, Duration::ZERO));
-        }
         tell_the_unanswered(serving, turn, is_stalled);
-    }
-}
-
-/// Parks a shard's players for a part of each round, and lets them play at all but the full rate for the rest.
-fn take_turns(shard: ShardId, now: Time, share: TimeRate) -> TimeRate {
-    const ROUND_MS: u64 = 1_500;
-    // By the golden ratio, so that any worker's shards are spread over the round.
-    let phase = (now.millis() + u64::from(shard.0) * ROUND_MS * 618 / 1_000) % ROUND_MS;
-    match share.is_slow() {
-        true if phase < ROUND_MS * u64::from(share.percent()) / 100 => TimeRate::from_percent(99),
-        true => TimeRate::LEAST,
-        false => share,
     }
 }
 
