@@ -11,6 +11,7 @@ use clap::ValueEnum;
 use surefoot_game::{Playtest, TICK};
 use surefoot_load::scenario::{Population, Span};
 use surefoot_load::{Report, Scenario};
+use surefoot_node::counters::Count;
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Admit;
 
@@ -103,6 +104,8 @@ pub(crate) struct Overload {
 pub struct Throughput {
     /// The inputs that were applied in each second, in capacities.
     applied: Vec<f64>,
+    /// The same by the second in which the players made them. A backlog counts for earlier seconds.
+    made: Vec<f64>,
     /// The share of them that was on time.
     on_time: Vec<f64>,
     judged: Range<usize>,
@@ -208,6 +211,11 @@ impl<G: Playtest> World<G> {
             return;
         };
         let (second, times) = ((self.now - players.started_at).as_secs() as usize, overload.times);
+        if self.inputs_by_second.len() <= second {
+            let threads = self.servers.iter().flat_map(|it| &it.process).flat_map(|it| &it.threads);
+            self.inputs_by_second
+                .push(threads.map(|it| it.worker.counters().counts[Count::Inputs]).sum());
+        }
         let is_cut = overload.onset == Onset::Cut;
         let until =
             if overload.onset == Onset::Crowd { usize::MAX } else { overload.judged_s().end };
@@ -239,7 +247,12 @@ impl<G: Playtest> World<G> {
             first / if overload.onset == Onset::Cut { overload.times.into() } else { 1.0 };
         let seconds = || report.seconds.iter();
         let found = Throughput {
-            applied: seconds().map(|it| it.inputs_applied as f64 / capacity).collect(),
+            applied: self
+                .inputs_by_second
+                .windows(2)
+                .map(|it| (it[1] - it[0]) as f64 / capacity)
+                .collect(),
+            made: seconds().map(|it| it.inputs_applied as f64 / capacity).collect(),
             on_time: seconds().map(|it| it.on_time_share.unwrap_or(0.0)).collect(),
             judged: overload.judged_s(),
             ended_s: overload.judged_s().end,
@@ -253,8 +266,7 @@ impl<G: Playtest> World<G> {
             }
         } else if found.least() < LEAST_SERVED {
             self.breach("T8", format!("one second had {:.2} of capacity", found.least()));
-        } else if found.on_time[later].min(found.applied[later] * capacity / first) < ON_TIME_SHARE
-        {
+        } else if found.on_time[later].min(found.made[later] * capacity / first) < ON_TIME_SHARE {
             self.breach("T8", format!("play was not on time again in second {later}"));
         }
         self.outcome.throughput = Some(found);
@@ -275,9 +287,15 @@ impl Throughput {
 
 impl fmt::Display for Throughput {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let judged = &self.applied[self.judged.clone()];
-        let mean = judged.iter().sum::<f64>() / judged.len() as f64;
-        write!(f, "applied {mean:.2} of capacity, {:.2} in the worst second; ", self.least())?;
+        let mean =
+            |of: &[f64]| of[self.judged.clone()].iter().sum::<f64>() / self.judged.len() as f64;
+        write!(
+            f,
+            "applied {:.2} of capacity, {:.2} in the worst second; ",
+            mean(&self.applied),
+            self.least()
+        )?;
+        write!(f, "made {:.2}; ", mean(&self.made))?;
         write!(f, "first players {:.1}% on time; ", 100.0 * self.first_on_time)?;
         write!(f, "recovered in {} s\nby the second:", self.recovery_s())?;
         self.applied.iter().try_for_each(|it| write!(f, " {it:.2}"))?;
