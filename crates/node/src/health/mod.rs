@@ -5,6 +5,7 @@ pub mod controller;
 pub mod disk_watch;
 pub mod fitness;
 pub mod lateness;
+pub mod link_limit;
 pub mod loss_watch;
 pub mod outlier;
 pub mod pressure;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_game::TICK;
 use surefoot_wire::Slot;
 
-use crate::tuning::{LEVELS_PER_TICK, REFUSING_LEVEL};
+use crate::tuning::{LEVELS_PER_TICK, REFUSING_LEVEL, TOP_LEVEL};
 
 /// How much a worker lacks of one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +26,8 @@ pub(crate) struct Pressure {
     pub level: u8,
     /// The share of its players' time that it cannot afford even at the top level.
     pub excess: f32,
+    /// How many sessions have filled its network, if more players have lately done that.
+    pub link_limit: Option<u32>,
     pub cpu: Strain,
     pub network: Strain,
     /// Whether cutting back has failed to give its players a timely game, for a second or more.
@@ -45,6 +47,13 @@ pub(crate) struct Reactions {
     pub may_send_more: bool,
     /// Whether lost datagrams and late commits are put down to its own full links, and not to a fault.
     pub blames_own_links: bool,
+    /// Whether it keeps a follower that takes nothing in, and waits longer for a peer that is silent.
+    /// Its own link is the likelier cause, and a new replica's snapshot would have to cross that too.
+    pub excuses_peers: bool,
+    /// Whether what goes to peers waits for the next tick, so that it fills fewer datagrams.
+    pub fills_datagrams: bool,
+    /// Whether a follower behind a full link may be skipped. A snapshot is larger than a slowed log.
+    pub may_skip_followers: bool,
     /// Whether background work waits for its players' packets. In an overload it would wait for ever.
     pub awaits_spare_time: bool,
     /// Whether it gives its shards away, provided that the rest of the fleet is calm.
@@ -54,7 +63,7 @@ pub(crate) struct Reactions {
 impl Pressure {
     /// The table.
     pub fn reactions(self) -> Reactions {
-        let Pressure { level, excess, cpu, network, is_failing } = self;
+        let Pressure { level, excess, cpu, network, is_failing, link_limit: _ } = self;
         Reactions {
             slowdown: level.saturating_sub(REFUSING_LEVEL),
             playing_share: 1.0 - excess,
@@ -62,6 +71,9 @@ impl Pressure {
             // A shortage of CPU does not count: without those bytes, a lossy link would stop its players.
             may_send_more: network == Strain::None,
             blames_own_links: network == Strain::Short,
+            excuses_peers: network == Strain::Short && level == TOP_LEVEL,
+            fills_datagrams: network == Strain::Short && excess > 0.0,
+            may_skip_followers: excess == 0.0,
             awaits_spare_time: level == 0,
             steps_aside: is_failing,
         }

@@ -1,26 +1,31 @@
 //! How much of its players' time a worker can afford, once slowing them down is not enough.
+//!
+//! The share is steered as TCP's CUBIC steers its window. Congestion sets a ceiling, at what was really
+//! served. The share returns to that quickly, lingers there, and then grows ever faster, so that a shortage
+//! which has ended is soon forgotten. `journal/decisions/pressure.md` has the laws that did worse.
 
 use std::time::Duration;
 
 use crate::tuning::{INTERVAL, LEAST_PLAYING_PERCENT, TOP_LEVEL};
 
-/// A shortage that slowing down absorbs leaves the mean player less far behind than so many seconds.
-const BEHIND_S: f32 = 1.0;
-/// A cut takes so many intervals to reach the clients and to show in the queues.
-const CUT_SHOWS_AFTER: u32 = 4;
+/// Shedding begins once the mean player is so many seconds behind, which a shortage that slowing down
+/// absorbs does not bring about. A full link is given less time, because clients who wait add to its load.
+const BEHIND_FOR_CPU_S: f32 = 1.0;
+const BEHIND_FOR_NETWORK_S: f32 = 0.7;
+/// What is served is averaged over about so many intervals.
+const MEMORY: f32 = 8.0;
+/// For so many intervals after shedding has ended, severe congestion brings it back at once.
+const RELAPSE_WITHIN: u32 = 15;
+/// Congestion that outlasts so many intervals of cuts, with all that was asked for served, is not of our making.
+const FUTILE_AFTER: u32 = 30;
 
-#[derive(Default)]
-pub(super) struct Shedding {
-    /// The share of its players' time that it does not serve.
-    pub excess: f32,
-    /// For how many seconds of play the mean player's inputs have gone unapplied in this overload.
-    behind_s: f32,
-    /// The share of its players' time that it has lately served.
-    served: f32,
-    /// The intervals since the last cut, and those since the last congestion.
-    since_cut: u32,
-    clear_for: u32,
-    queue: Duration,
+/// How plainly an interval showed that a resource was overused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Congestion {
+    #[default]
+    None,
+    Mild,
+    Severe,
 }
 
 /// What an interval showed.
@@ -28,10 +33,29 @@ pub(super) struct Shedding {
 pub(super) struct Evidence {
     pub span: Duration,
     pub level: u8,
-    pub is_congested: bool,
-    pub queue: Duration,
+    pub congestion: Congestion,
+    pub blames_network: bool,
     /// The share of its players' time for which inputs were applied.
     pub served: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Shedding {
+    /// The share of its players' time that it does not serve.
+    pub excess: f32,
+    /// For how many seconds of play the mean player's inputs have gone unapplied.
+    behind_s: f32,
+    /// The share of its players' time that it has lately served, and how much that was of what it meant to.
+    served: f32,
+    achieved: f32,
+    /// The share at which congestion last began.
+    ceiling: f32,
+    /// These all count intervals: without congestion, above the ceiling, and of cuts that have not ended it.
+    clear_for: u32,
+    probed_for: u32,
+    futile_for: u32,
+    /// For how many more a relapse is looked out for.
+    wary_for: u32,
 }
 
 impl Shedding {
@@ -39,27 +63,128 @@ impl Shedding {
         self.excess > 0.0
     }
 
-    pub fn end_interval(
-        &mut self,
-        Evidence { span, level, is_congested, queue, served }: Evidence,
-    ) {
-        let mut share = 1.0 - self.excess;
-        self.served += (served - self.served) / 3.0;
-        let is_draining = queue < std::mem::replace(&mut self.queue, queue).mul_f32(0.9);
-        self.since_cut += 1;
-        self.clear_for = if is_congested { 0 } else { self.clear_for + 1 };
-        if !self.is_on() {
-            let missed = (1.0 - served) * span.min(3 * INTERVAL).as_secs_f32();
-            self.behind_s = if level == 0 { 0.0 } else { (self.behind_s + missed).max(0.0) };
-            if level == TOP_LEVEL && is_congested && self.behind_s > BEHIND_S {
-                (share, self.since_cut, self.behind_s) = (self.served.clamp(0.4, 0.7), 0, 0.0);
-            }
-        } else if !is_congested {
-            share *= 1.005 + 0.0006 * (self.clear_for as f32).powi(2);
-        } else if self.since_cut >= CUT_SHOWS_AFTER && !is_draining {
-            share = (self.served * 0.9).clamp(share * 0.5, share * 0.85);
-            self.since_cut = 0;
-        }
+    pub fn end_interval(&mut self, seen: Evidence) {
+        let share = 1.0 - self.excess;
+        self.served += (seen.served.min(1.0) - self.served) / MEMORY;
+        self.achieved += ((seen.served / share).min(2.0) - self.achieved) / MEMORY;
+        let share =
+            if self.is_on() { self.steer(share, seen.congestion) } else { self.begin(seen) };
         self.excess = 1.0 - share.clamp(f32::from(LEAST_PLAYING_PERCENT) / 100.0, 1.0);
+    }
+
+    /// The share with which to begin shedding, or 1.
+    fn begin(&mut self, seen: Evidence) -> f32 {
+        let missed = (1.0 - seen.served) * seen.span.min(3 * INTERVAL).as_secs_f32();
+        // A long queue holds inputs up before the round trips that show it have come back.
+        self.behind_s = (self.behind_s + missed).max(0.0) * if seen.level == 0 { 0.8 } else { 1.0 };
+        self.wary_for = self.wary_for.saturating_sub(1);
+        let patience = if seen.blames_network { BEHIND_FOR_NETWORK_S } else { BEHIND_FOR_CPU_S };
+        let is_severe = seen.congestion == Congestion::Severe;
+        let share = if is_severe && self.wary_for > 0 {
+            self.ceiling.max(0.7 * self.served).min(0.9)
+        } else if seen.level == TOP_LEVEL
+            && seen.congestion > Congestion::None
+            && self.behind_s > patience
+        {
+            self.ceiling = (0.8 * self.served).clamp(0.2, 0.7);
+            // The log that has piled up must cross the link first.
+            if is_severe && seen.blames_network { self.ceiling / 2.0 } else { self.ceiling }
+        } else {
+            return 1.0;
+        };
+        (self.behind_s, self.clear_for, self.probed_for, self.futile_for) = (0.0, 0, 0, 0);
+        share
+    }
+
+    fn steer(&mut self, share: f32, congestion: Congestion) -> f32 {
+        let is_served = self.achieved > 0.9;
+        self.futile_for = match congestion {
+            Congestion::None => 0,
+            _ => self.futile_for + u32::from(is_served),
+        };
+        // A path that has grown longer looks like a queue, however little is sent.
+        let is_futile = is_served && self.futile_for > FUTILE_AFTER;
+        self.wary_for = if is_futile { 0 } else { RELAPSE_WITHIN };
+        // Clients work off a backlog on top of their share. To cut far below what is served would
+        // only leave the resource idle once they have.
+        let (cut, least_of_served) = match congestion {
+            Congestion::Mild if !is_futile => (0.97, 0.75),
+            Congestion::Severe if !is_futile => (0.9, 0.6),
+            _ => return share * (1.0 + self.growth(share)),
+        };
+        let is_onset = std::mem::take(&mut self.clear_for) >= 3;
+        let share = if is_onset { share.min(self.served) } else { share };
+        if is_onset {
+            self.ceiling = share;
+        }
+        self.probed_for = 0;
+        (cut * share).max(share.min(least_of_served * self.served))
+    }
+
+    /// By how much of itself the share grows in an interval without congestion.
+    fn growth(&mut self, share: f32) -> f32 {
+        self.clear_for += 1;
+        if share < 0.85 * self.ceiling {
+            return 0.08;
+        }
+        self.probed_for += 1;
+        (0.005 + 0.0004 * (self.probed_for as f32).powi(2)).min(0.3)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs intervals on a resource that carries `capacity`, and returns the share after each.
+    fn shares(
+        shedding: &mut Shedding,
+        capacity: f32,
+        least: Congestion,
+        intervals: u32,
+    ) -> Vec<f32> {
+        let interval = |_| {
+            let offered = 1.0 - shedding.excess;
+            let congestion = match offered / capacity {
+                ..=1.0 => least,
+                ..=1.2 => least.max(Congestion::Mild),
+                _ => Congestion::Severe,
+            };
+            let (span, level, served) = (INTERVAL, TOP_LEVEL, offered.min(capacity));
+            shedding.end_interval(Evidence {
+                span,
+                level,
+                congestion,
+                blames_network: true,
+                served,
+            });
+            1.0 - shedding.excess
+        };
+        (0..intervals).map(interval).collect()
+    }
+
+    #[test]
+    fn the_share_settles_near_what_fits_and_is_whole_again_within_four_seconds() {
+        for capacity in [0.05, 0.17, 0.5] {
+            let mut shedding = Shedding::default();
+            let settled = &shares(&mut shedding, capacity, Congestion::None, 300)[60..];
+            assert!(settled.iter().all(|it| (0.8..1.2).contains(&(it / capacity))), "{settled:?}");
+            assert_eq!(shares(&mut shedding, 2.0, Congestion::None, 40).last(), Some(&1.0));
+        }
+    }
+
+    #[test]
+    fn a_queue_sheds_nothing_while_every_input_is_applied() {
+        let shares = shares(&mut Shedding::default(), 2.0, Congestion::Severe, 300);
+        assert!(shares.iter().all(|it| *it == 1.0));
+    }
+
+    #[test]
+    fn a_delay_that_no_cut_shortens_does_not_hold_the_share_down() {
+        let mut shedding = Shedding::default();
+        assert!(shares(&mut shedding, 0.5, Congestion::None, 50)[49] < 0.7);
+        assert!(
+            shares(&mut shedding, 2.0, Congestion::Severe, 150)[100..].iter().all(|it| *it == 1.0)
+        );
     }
 }

@@ -61,11 +61,18 @@ impl Copies {
 
 impl CopyBudget {
     /// Sets the rate. `is_quick` is whether the last interval showed no queue and no lateness.
-    pub fn end_interval(&mut self, sessions: u32, is_quick: bool, may_balance: bool) {
+    pub fn end_interval(
+        &mut self,
+        (sessions, playing_share): (u32, f32),
+        is_quick: bool,
+        may_balance: bool,
+    ) {
         let events = self.known.event_bytes;
         self.most_event_bytes = if events == 0 { 0 } else { events.max(self.most_event_bytes) };
         let floor = COPY_FLOOR_BYTES_PER_S * u64::from(sessions).max(LEAST_SESSIONS)
             + self.most_event_bytes / EVENTS_REPAIRED_WITHIN_S;
+        // A link that carries a part of the play has room for only that part of the copies.
+        let floor = (floor as f32 * playing_share) as u64;
         let grows = std::mem::take(&mut self.ran_out) && is_quick;
         let rate = if grows { self.bytes_per_s / 4 * 5 } else { self.bytes_per_s / 2 };
         self.bytes_per_s = rate.min(COPY_CEILING_BYTES_PER_S).max(floor);
@@ -202,13 +209,13 @@ mod tests {
     #[test]
     fn repair_goes_before_balance_and_balance_waits_for_calm() {
         let mut budget = CopyBudget::default();
-        budget.end_interval(0, true, true);
+        budget.end_interval((0, 1.0), true, true);
         (0..MAX_COPIES).for_each(|_| assert!(budget.begin_sending(Purpose::Balance)));
         assert!(!budget.begin_sending(Purpose::Repair) && budget.begin_sending(Purpose::Takeover));
         budget.end_pass(Duration::ZERO);
         assert!(!budget.begin_sending(Purpose::Balance) && budget.begin_sending(Purpose::Repair));
         budget.end_pass(Duration::ZERO);
-        budget.end_interval(0, false, false);
+        budget.end_interval((0, 1.0), false, false);
         assert!(
             !budget.begin_sending(Purpose::Balance) && !budget.begin_receiving(Purpose::Balance)
         );
@@ -219,7 +226,7 @@ mod tests {
         let (mut budget, mut left) = (CopyBudget::default(), 64 * 350_000_usize);
         for pass in 0..6_000 {
             if pass % 100 == 0 {
-                budget.end_interval(16, false, false);
+                budget.end_interval((16, 1.0), false, false);
             }
             budget.note_events(Purpose::Repair, left);
             budget.end_pass(Duration::from_millis(1));
@@ -235,7 +242,7 @@ mod tests {
         let (mut budget, mut sent) = (CopyBudget::default(), 0);
         for pass in 0..1_000 {
             if pass % 100 == 0 {
-                budget.end_interval(5_000, false, false);
+                budget.end_interval((5_000, 1.0), false, false);
             }
             budget.end_pass(Duration::from_millis(1));
             while budget.spend(Purpose::Repair, 1_400) {

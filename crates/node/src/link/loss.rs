@@ -30,6 +30,8 @@ const GAP_MEMORY: f32 = 8.0;
 const UNBROKEN_RUN: u8 = 8;
 /// A long gap that takes this long is an outage. It is less than it takes to be suspected.
 const OUTAGE: Duration = Duration::from_millis(150);
+/// The shares above outlast a loss by up to seconds, which is too long to steer by.
+const FRESH_FOR: Duration = Duration::from_millis(60);
 /// A link flaps if one outage ends within this of the last, and until this has passed again.
 const FLAP_PERIOD: Duration = Duration::from_millis(1_200);
 
@@ -47,6 +49,7 @@ pub(super) struct Loss {
     /// How many have come since the last gap.
     run: u8,
     came_at: Time,
+    gap_at: Time,
     outage_ended_at: Option<Time>,
     flaps_until: Time,
 }
@@ -56,6 +59,12 @@ impl Loss {
     #[inline]
     pub fn goes_on(&self) -> bool {
         (self.is_heavy && self.run < UNBROKEN_RUN) || self.flaps()
+    }
+
+    /// Whether the last datagram that came ended a gap, or closely followed one that did.
+    #[inline]
+    pub fn is_fresh(&self) -> bool {
+        self.is_noticeable && self.came_at - self.gap_at < FRESH_FOR
     }
 
     #[inline]
@@ -110,6 +119,9 @@ impl Loss {
             && self.outage_ended_at.replace(now).is_some_and(|last| now - last < FLAP_PERIOD)
         {
             self.flaps_until = now + FLAP_PERIOD;
+        }
+        if gap > 0 {
+            self.gap_at = now;
         }
         let gap = gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP });
         self.mean_gap =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, HAS_PROOF, STILL_LOSES};
+use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, HAS_PROOF, JUST_LOST, STILL_LOSES};
 use super::peer_link::PeerLink;
 use crate::map::{Peer, ServerId};
 
@@ -34,6 +34,8 @@ pub(crate) struct Shortage {
     pub is_policed: bool,
     /// Whether that traffic is still too much.
     pub is_overrun: bool,
+    /// Whether over a fifth of it is being lost.
+    pub is_swamped: bool,
 }
 
 impl LossSurvey {
@@ -80,6 +82,7 @@ pub(super) struct Traffic {
     all: usize,
     suspect: usize,
     losing: usize,
+    swamped: usize,
     is_any_policed: bool,
     /// Whether rows of copies show a policer on some link, in either direction.
     pub has_proof: bool,
@@ -95,13 +98,17 @@ impl Traffic {
         self.has_proof |= link.repetition.policing.is_detected || link.says(HAS_PROOF);
         // Copies stop once one link is found to be policed, so the others may never be.
         self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
-        self.losing += bytes * usize::from(link.loses_any());
+        let is_losing = link.order.loss.is_fresh() || link.says(JUST_LOST);
+        self.losing += bytes * usize::from(is_losing);
+        self.swamped += bytes * usize::from(is_losing && link.doublings() > 1);
     }
 
     pub fn shortage(&self) -> Shortage {
         let is_detected = self.is_any_policed;
         let is_policed = is_detected && 3 * self.suspect > 2 * self.all;
-        Shortage { is_detected, is_policed, is_overrun: is_policed && 3 * self.losing > self.all }
+        let [is_overrun, is_swamped] =
+            [self.losing, self.swamped].map(|it| is_policed && 3 * it > self.all);
+        Shortage { is_detected, is_policed, is_overrun, is_swamped }
     }
 }
 

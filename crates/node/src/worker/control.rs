@@ -11,6 +11,7 @@ use crate::counters::{Count, Suspicion};
 use crate::gossip::{IdSet, Trouble};
 use crate::health::fitness::Fitness;
 use crate::health::lateness::{self, Circumstances};
+use crate::health::link_limit::FleetLoad;
 use crate::health::loss_watch;
 use crate::health::outlier::Cause;
 use crate::health::vitals::Census;
@@ -229,8 +230,9 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     cx.vitals.admission.step_cost = cx.env.guard.step_cost();
     let (link_delay, shortage) =
         (cx.io.links.end_interval(), cx.io.links.survey_shortage(cx.env.now));
-    let work = (sessions, cx.io.counters.counts[Count::Inputs]);
+    let work = (sessions, cx.io.counters.counts[Count::Inputs], FleetLoad::of(cx.view()));
     let (pressure, sample) = cx.vitals.end_interval(link_delay, shortage, work);
+    cx.io.links.set_overrun(cx.vitals.reactions.excuses_peers);
     let load = cx.vitals.load;
     tracing::debug!(
         ?pressure,
@@ -245,7 +247,8 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let resident = sessions + load.unsaved;
     let view = cx.gossip.view();
     let may_balance = (load.calm && view.is_calm()) || view.has_spare_worker();
-    cx.budget.copies.end_interval(resident, is_quick, may_balance);
+    let play = (resident, cx.vitals.reactions.playing_share);
+    cx.budget.copies.end_interval(play, is_quick, may_balance);
     publish_lateness(cx, sessions, link_delay);
 }
 

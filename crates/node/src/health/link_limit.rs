@@ -1,0 +1,123 @@
+//! Learning how many sessions a worker's network carries.
+//!
+//! A link gives no sign of its size until it is full. So the worker remembers the load at which the
+//! link last filled, but only if more players filled it. A link that fills under a steady load has
+//! a fault, which says nothing of the room that there will be once it is over.
+//!
+//! By then some players too many are in, and nobody is sent out again. A level that fell whenever the
+//! queue was empty would make them all late by turns, so it is held where inputs are still on time.
+
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::gossip::ClusterView;
+use crate::time::interval::Interval;
+use crate::tuning::{LINK_LIMIT_MEMORY, REFUSING_LEVEL, TIMELY_LEVEL, TOP_LEVEL};
+
+/// The players count as having grown if they are this many times as many as one or two of these periods ago.
+const GROWTH: f64 = 1.02;
+const GROWTH_PERIOD: Duration = Duration::from_secs(1);
+/// Slower growth shows against the last time that the link filled, if that was within this.
+const REFILLS_WITHIN: Duration = Duration::from_secs(10);
+/// These count intervals. A new level takes so many to reach the clients and to empty the queue.
+const SETTLES_WITHIN: u32 = 6;
+/// The level is held for this long before the link is tried again, and four times as long after each failure.
+const FIRST_HOLD: u32 = 30;
+const LONGEST_HOLD: u32 = 300;
+/// A try lowers the level by one in so many, so that it overruns the link only a little.
+const TRY_STEP: u32 = 5;
+
+/// How many play in the fleet. Shards come and go, so a worker's own sessions would be a poor measure.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FleetLoad {
+    /// A failover leaves this as it was.
+    per_shard: f64,
+    per_worker: u32,
+    is_calm: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LinkLimit {
+    /// The sessions of the mean worker when the link last filled, and until when that is remembered.
+    known: Option<(u32, Time)>,
+    /// The players of the mean shard at the starts of this period and the last, and when the link last filled.
+    earlier: [f64; 2],
+    period: Interval,
+    filled: Option<(f64, Time)>,
+    /// The intervals since the link filled, and since it was last full, and for how many the level is held.
+    filled_for: u32,
+    clear_for: u32,
+    hold: u32,
+}
+
+impl FleetLoad {
+    pub fn of(view: &ClusterView) -> FleetLoad {
+        let loads = || view.fit().iter().map(|(_, load)| load);
+        let sessions: f64 = loads().map(|it| f64::from(it.sessions)).sum();
+        let shards: f64 = loads().map(|it| f64::from(it.shards)).sum();
+        FleetLoad {
+            per_shard: sessions / shards.max(1.0),
+            per_worker: view.mean_sessions(),
+            is_calm: loads().all(|it| it.calm),
+        }
+    }
+}
+
+impl LinkLimit {
+    pub fn sessions(&self) -> Option<u32> {
+        self.known.map(|(sessions, _)| sessions)
+    }
+
+    /// The level that follows `level`, after an interval in which the link `is_full` or not. `None`
+    /// leaves that to the controller's usual rule.
+    pub fn level(
+        &mut self,
+        (now, load): (Time, FleetLoad),
+        level: u8,
+        is_full: bool,
+    ) -> Option<u8> {
+        let has_filled = is_full && level < TIMELY_LEVEL;
+        if has_filled {
+            self.note_filled(now, load);
+        }
+        self.filled_for = if has_filled { 0 } else { self.filled_for.saturating_add(1) };
+        self.clear_for = if is_full { 0 } else { self.clear_for.saturating_add(1) };
+        // If the top level is needed, nobody is on time anyway, and the cause may well be a passing fault.
+        if self.known.is_none() || level == TOP_LEVEL {
+            self.hold = 0;
+            return None;
+        }
+        if has_filled {
+            self.hold = (4 * self.hold).clamp(FIRST_HOLD, LONGEST_HOLD);
+        }
+        let is_tried = self.clear_for >= self.hold && self.clear_for.is_multiple_of(TRY_STEP);
+        match level {
+            _ if self.filled_for < SETTLES_WITHIN => Some(level.max(TIMELY_LEVEL)),
+            _ if is_full || level <= REFUSING_LEVEL || level > TIMELY_LEVEL => None,
+            _ => Some(level - u8::from(is_tried)),
+        }
+    }
+
+    fn note_filled(&mut self, now: Time, load: FleetLoad) {
+        let last = self.filled.replace((load.per_shard, now));
+        let last = last.filter(|(_, at)| now - *at < REFILLS_WITHIN).map_or(f64::MAX, |it| it.0);
+        if self.known.is_some() || load.per_shard > GROWTH * self.earlier[1].min(last) {
+            self.known = Some((
+                load.per_worker.min(self.sessions().unwrap_or(u32::MAX)),
+                now + LINK_LIMIT_MEMORY,
+            ));
+        }
+    }
+
+    /// `is_clear` says that the link has carried this load for a while, with nobody slowed down. That proves
+    /// nothing while other workers send less than they would.
+    pub fn end_interval(&mut self, now: Time, load: FleetLoad, is_clear: bool) {
+        if self.period.fire(now, GROWTH_PERIOD) {
+            self.earlier = [load.per_shard, self.earlier[0]];
+        }
+        self.known.take_if(|(sessions, until)| {
+            now > *until || is_clear && load.is_calm && load.per_worker >= *sessions
+        });
+    }
+}
