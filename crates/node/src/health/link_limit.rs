@@ -17,7 +17,7 @@ use crate::tuning::{LINK_LIMIT_MEMORY, REFUSING_LEVEL, TIMELY_LEVEL, TOP_LEVEL};
 
 /// The players count as having grown if they are this many times as many as one or two of these periods ago.
 const GROWTH: f64 = 1.02;
-const GROWTH_PERIOD: Duration = Duration::from_secs(1);
+const GROWTH_PERIOD: Duration = Duration::from_millis(500);
 /// Slower growth shows against the last time that the link filled, if that was within this.
 const REFILLS_WITHIN: Duration = Duration::from_secs(10);
 /// These count intervals. A new level takes so many to reach the clients and to empty the queue.

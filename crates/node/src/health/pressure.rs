@@ -54,6 +54,8 @@ pub(crate) struct Reactions {
     pub fills_datagrams: bool,
     /// Whether a follower behind a full link may be skipped. A snapshot is larger than a slowed log.
     pub may_skip_followers: bool,
+    /// Whether a policer that drops nothing is still believed in. The level is being held so that it does not.
+    pub spares_policer: bool,
     /// Whether background work waits for its players' packets. In an overload it would wait for ever.
     pub awaits_spare_time: bool,
     /// Whether it gives its shards away, provided that the rest of the fleet is calm.
@@ -63,7 +65,7 @@ pub(crate) struct Reactions {
 impl Pressure {
     /// The table.
     pub fn reactions(self) -> Reactions {
-        let Pressure { level, excess, cpu, network, is_failing, link_limit: _ } = self;
+        let Pressure { level, excess, cpu, network, is_failing, link_limit } = self;
         Reactions {
             slowdown: level.saturating_sub(REFUSING_LEVEL),
             playing_share: 1.0 - excess,
@@ -74,6 +76,7 @@ impl Pressure {
             excuses_peers: network == Strain::Short && level == TOP_LEVEL,
             fills_datagrams: network == Strain::Short && excess > 0.0,
             may_skip_followers: excess == 0.0,
+            spares_policer: link_limit.is_some() && level > REFUSING_LEVEL,
             awaits_spare_time: level == 0,
             steps_aside: is_failing,
         }

@@ -89,9 +89,10 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    /// Ends the link's interval.
-    pub fn add(&mut self, now: Time, link: &mut PeerLink) {
-        link.repetition.policing.review(now, link.order.loss.doublings() > 0);
+    /// Ends the link's interval. A policer that `is_spared` on purpose is not forgotten for losing nothing.
+    pub fn add(&mut self, now: Time, link: &mut PeerLink, is_spared: bool) {
+        let policing = &mut link.repetition.policing;
+        policing.review(now, link.order.loss.doublings() > 0 || is_spared && policing.is_detected);
         let bytes = std::mem::take(&mut link.traffic);
         self.all += bytes;
         self.is_any_policed |= link.is_policed();

@@ -228,8 +228,10 @@ fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
 fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let sessions = census.playing;
     cx.vitals.admission.step_cost = cx.env.guard.step_cost();
-    let (link_delay, shortage) =
-        (cx.io.links.end_interval(), cx.io.links.survey_shortage(cx.env.now));
+    let (link_delay, shortage) = (
+        cx.io.links.end_interval(),
+        cx.io.links.survey_shortage(cx.env.now, cx.vitals.reactions.spares_policer),
+    );
     let work = (sessions, cx.io.counters.counts[Count::Inputs], FleetLoad::of(cx.view()));
     let (pressure, sample) = cx.vitals.end_interval(link_delay, shortage, work);
     cx.io.links.set_overrun(cx.vitals.reactions.excuses_peers);
