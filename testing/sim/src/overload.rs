@@ -30,13 +30,13 @@ const ON_TIME_SHARE: f64 = 0.99;
 const ON_TIME_BESIDE_A_CROWD: f64 = 0.95;
 /// A new client repeats its inputs more often, so the need is measured only after this many seconds.
 const LIMITED_FROM_S: usize = 7;
-/// Servers that await a crowd have this much of what their first players need.
+/// Players are on time with this much of what they need.
 const SPARE: f64 = 1.1;
+/// A crowd moves shards, and those who stay behind it must still fit every server. So they are fewer
+/// than its capacity, by this factor.
+const CROWD_SPARE: f64 = 1.25;
 /// The first players take this share of a core that is to be the limit.
 const FULL_CORE: f64 = 0.85;
-/// A real worker has dozens of inputs in each pass. With a pass for each, the log's headers would be
-/// most of the need, and would melt away in a shortage.
-pub(crate) const PASS_EVERY: Duration = Duration::from_millis(2);
 
 /// What the servers have too little of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -129,9 +129,9 @@ impl Overload {
             Fixed { story: Some(Story::Shortage), servers: Some(servers), ..fixed.clone() };
         let mut plan = Plan::draw(&shortage, rng);
         // With few players, the servers' heartbeats would be much of what a narrowed link carries.
-        let each = if overload.onset == Onset::Cut { 100 } else { 40 };
+        let each = if overload.onset == Onset::Cut { 100 } else { 32 };
         let busy = match overload.bottleneck {
-            Bottleneck::Cpu => FULL_CORE,
+            Bottleneck::Cpu => FULL_CORE / overload.capacity().max(1.0),
             _ if overload.onset == Onset::Cut => 0.4,
             _ => 0.4 / f64::from(overload.times),
         };
@@ -160,6 +160,22 @@ impl Overload {
         }
     }
 
+    /// How many players fit, for each of the first.
+    fn capacity(&self) -> f64 {
+        match self.onset {
+            Onset::Cut => 1.0 / f64::from(self.times),
+            Onset::Crowd => CROWD_SPARE,
+            Onset::Admission => 1.0,
+        }
+    }
+
+    /// A real worker has dozens of inputs in each pass. With a pass for each, the log's headers would be
+    /// most of the need, and would melt away in a shortage. But a wait at each hop would make
+    /// slowed inputs late, so a run that is judged by those has none.
+    pub fn least_pass_gap(&self) -> Duration {
+        Duration::from_millis(if self.onset == Onset::Admission { 0 } else { 2 })
+    }
+
     fn judged_s(&self) -> Range<usize> {
         let from = self.onset_s().end + FOUND_WITHIN_S;
         from..from + 10
@@ -173,12 +189,12 @@ impl Overload {
         let end_s = judged.end as f64;
         let crowd = Population {
             name: "crowd".into(),
-            share: f64::from(self.times - 1),
+            share: f64::from(self.times) * self.capacity().max(1.0) - 1.0,
             join_s: Span::between(joins.start as f64, joins.end as f64),
             leave_s: (self.onset == Onset::Crowd).then_some(Span::exactly(end_s)),
             ..Population::default()
         };
-        let has_crowd = self.onset != Onset::Cut && self.times > 1;
+        let has_crowd = self.onset != Onset::Cut && crowd.share > 0.0;
         let aftermath = if self.onset == Onset::Admission { 0 } else { FORGOTTEN_WITHIN_S + 2 };
         Scenario {
             duration_s: end_s + aftermath as f64,
@@ -225,7 +241,7 @@ impl<G: Playtest> World<G> {
         if has_changed && is_cut && overload.bottleneck == Bottleneck::Cpu {
             self.plan.costs.scale(f64::from(times).powi(if is_limited { 1 } else { -1 }));
         }
-        let share = is_limited.then_some(SPARE / if is_cut { times.into() } else { 1.0 });
+        let share = is_limited.then_some(SPARE * overload.capacity());
         for id in (0..self.plan.servers).map(ServerId) {
             for resource in overload.resources().into_iter().filter(|_| has_changed) {
                 self.throttle(id, resource, share);
@@ -243,8 +259,7 @@ impl<G: Playtest> World<G> {
     pub fn judge_overload(&mut self, report: &Report) {
         let Some(overload) = self.plan.overload else { return };
         let first = f64::from(self.plan.players) / TICK.as_secs_f64();
-        let capacity =
-            first / if overload.onset == Onset::Cut { overload.times.into() } else { 1.0 };
+        let capacity = first * overload.capacity();
         let seconds = || report.seconds.iter();
         let found = Throughput {
             applied: self

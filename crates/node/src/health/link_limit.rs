@@ -22,9 +22,10 @@ const GROWTH_PERIOD: Duration = Duration::from_millis(500);
 const REFILLS_WITHIN: Duration = Duration::from_secs(10);
 /// These count intervals. A new level takes so many to reach the clients and to empty the queue.
 const SETTLES_WITHIN: u32 = 6;
-/// The level is held for this long before the link is tried again, and four times as long after each failure.
+/// The level is held for this long before the link is tried again, and for the longer time once a try has
+/// failed, since that makes inputs late for half a second.
 const FIRST_HOLD: u32 = 30;
-const LONGEST_HOLD: u32 = 300;
+const LATER_HOLD: u32 = 300;
 /// A try lowers the level by one in so many, so that it overruns the link only a little.
 const TRY_STEP: u32 = 5;
 
@@ -89,7 +90,7 @@ impl LinkLimit {
             return None;
         }
         if has_filled {
-            self.hold = (4 * self.hold).clamp(FIRST_HOLD, LONGEST_HOLD);
+            self.hold = if self.hold == 0 { FIRST_HOLD } else { LATER_HOLD };
         }
         let is_tried = self.clear_for >= self.hold && self.clear_for.is_multiple_of(TRY_STEP);
         match level {

@@ -50,7 +50,7 @@ pub(crate) struct Reactions {
     /// Whether it keeps a follower that takes nothing in, and waits longer for a peer that is silent.
     /// Its own link is the likelier cause, and a new replica's snapshot would have to cross that too.
     pub excuses_peers: bool,
-    /// Whether what goes to peers waits for the next tick, so that it fills fewer datagrams.
+    /// Whether a few bytes for a peer wait for the next tick, so that they share a datagram with more.
     pub fills_datagrams: bool,
     /// Whether a follower behind a full link may be skipped. A snapshot is larger than a slowed log.
     pub may_skip_followers: bool,

@@ -67,8 +67,7 @@ impl Shedding {
         let share = 1.0 - self.excess;
         self.served += (seen.served.min(1.0) - self.served) / MEMORY;
         self.achieved += ((seen.served / share).min(2.0) - self.achieved) / MEMORY;
-        let share =
-            if self.is_on() { self.steer(share, seen.congestion) } else { self.begin(seen) };
+        let share = if self.is_on() { self.steer(share, seen) } else { self.begin(seen) };
         self.excess = 1.0 - share.clamp(f32::from(LEAST_PLAYING_PERCENT) / 100.0, 1.0);
     }
 
@@ -96,14 +95,15 @@ impl Shedding {
         share
     }
 
-    fn steer(&mut self, share: f32, congestion: Congestion) -> f32 {
+    fn steer(&mut self, share: f32, seen: Evidence) -> f32 {
+        let congestion = seen.congestion;
         let is_served = self.achieved > 0.9;
         self.futile_for = match congestion {
             Congestion::None => 0,
             _ => self.futile_for + u32::from(is_served),
         };
         // A path that has grown longer looks like a queue, however little is sent.
-        let is_futile = is_served && self.futile_for > FUTILE_AFTER;
+        let is_futile = seen.blames_network && is_served && self.futile_for > FUTILE_AFTER;
         self.wary_for = if is_futile { 0 } else { RELAPSE_WITHIN };
         // Clients work off a backlog on top of their share. To cut far below what is served would
         // only leave the resource idle once they have.

@@ -68,10 +68,9 @@ impl<G: Game> Worker<G> {
         cx.env.guard.end_pass();
         cx.command_runs.end_pass(now);
         hand_to_carriers(cx, out);
-        if is_tick || !cx.vitals.reactions.fills_datagrams {
-            let may_copy = cx.vitals.reactions.may_send_more;
-            cx.io.links.flush(now, may_copy, &cx.env.keys.peers, &mut out.to_peers);
-        }
+        let reactions = cx.vitals.reactions;
+        let manner = (reactions.may_send_more, reactions.fills_datagrams && !is_tick);
+        cx.io.links.flush(now, manner, &cx.env.keys.peers, &mut out.to_peers);
     }
 
     /// The shards that it leads. The map may not say so yet, or any longer.

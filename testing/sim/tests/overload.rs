@@ -1,0 +1,41 @@
+//! Overloads far beyond T6, and troubles that every server has at once.
+
+use std::ops::Range;
+
+use skyreach::Skyreach;
+use surefoot_sim::{Bottleneck, Fixed, FixedOverload, Onset, Simulator, Story, Trouble};
+
+fn check(fixed: Fixed, seeds: Range<u64>) {
+    let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
+    assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+}
+
+fn check_overload(onset: Onset, short_of: Bottleneck, times: u8) {
+    let overload =
+        FixedOverload { short_of: Some(short_of), onset: Some(onset), times: Some(times) };
+    check(Fixed { story: Some(Story::Overload), overload, ..Fixed::default() }, 0..4);
+}
+
+#[test]
+fn servers_that_are_left_a_fifth_of_their_need_serve_what_fits_and_recover() {
+    for short_of in [Bottleneck::Cpu, Bottleneck::Queue, Bottleneck::Policer] {
+        check_overload(Onset::Cut, short_of, 5);
+    }
+}
+
+#[test]
+fn admission_keeps_a_crowd_from_making_the_first_players_late_on_a_full_link() {
+    for short_of in [Bottleneck::Queue, Bottleneck::Policer] {
+        check_overload(Onset::Admission, short_of, 3);
+    }
+}
+
+#[test]
+fn no_shard_moves_for_a_trouble_that_every_server_has() {
+    for trouble in <Trouble as clap::ValueEnum>::value_variants() {
+        check(
+            Fixed { story: Some(Story::Shared), trouble: Some(*trouble), ..Fixed::default() },
+            0..3,
+        );
+    }
+}
