@@ -51,6 +51,7 @@ pub struct Keys {
     pub path: Way,
     pub replies: Replies,
     pub admit: Option<String>,
+    pub followers: Option<u8>,
     pub generators: Option<u16>,
     pub generator_threads: Option<u8>,
     pub relays: u8,
@@ -108,6 +109,7 @@ impl Default for Keys {
             path: Way::Bundled,
             replies: Replies::Delta,
             admit: None,
+            followers: None,
             generators: None,
             generator_threads: None,
             relays: 3,
@@ -223,12 +225,15 @@ impl Keys {
         let file = tempfile::NamedTempFile::new()?;
         config.write(file.path())?;
         let admit = self.admit.iter().map(|whom| format!("node.admit={whom}"));
-        Config::load(Some(file.path()), &admit.chain(self.set.clone()).collect::<Vec<_>>())
+        let followers = self.followers.iter().map(|count| format!("node.followers={count}"));
+        let set = Vec::from_iter(admit.chain(followers).chain(self.set.clone()));
+        Config::load(Some(file.path()), &set)
     }
 }
 
 fn check_fault(fault: &Fault, store: StoreKind) -> Result<()> {
     let id = &fault.id;
+    ensure!(fault.with.is_none(), "fault `{id}`: a fleet takes no `with`, so write two kills");
     if fault.target == Target::Store {
         let is_for_good = fault.action == Action::Kill && fault.lasts().is_none();
         ensure!(
@@ -271,6 +276,13 @@ mod tests {
         let words = ["lab", "fleet", plan].into_iter().chain(flags.split_whitespace());
         let Command::Fleet(options) = Command::parse_from(words) else { unreachable!() };
         Plan::read(&options)
+    }
+
+    #[test]
+    fn a_plan_sets_the_number_of_followers() {
+        let followers = |flags| read_shipped(flags).map(|it| it.runs[0].config.node.followers).ok();
+        let each = ["", "--set followers=3", "--set followers=4"].map(followers);
+        assert_eq!(each, [Some(2), Some(3), None]);
     }
 
     #[test]
