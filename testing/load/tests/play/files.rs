@@ -58,6 +58,7 @@ fn a_mistake_is_named_with_its_key_and_line() {
         ("[[population]]\nname = 'late'\njoin_s = 9000", 3, "join_s"),
         ("[defaults]\njoin_s = 'soon'", 2, "join_s"),
         ("[defaults]\nsend_hz = 0", 2, "send_hz"),
+        ("[[fault]]\nat_s = 1\naction = 'pause'\nwith = 'successor'", 4, "with"),
         ("[defaults]\nsilent_windows_s = 4", 2, "silent_windows_s"),
         ("[defaults]\n\nnetwork = 'moon'\n[[population]]", 3, "network"),
         ("[[population]]\nname = 'a'\n[[population]]\nname = 'a'", 4, "name"),
