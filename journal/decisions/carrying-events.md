@@ -39,6 +39,15 @@ The first rule had only the two replicas. Its test failed in 3 runs of 5, becaus
 A restore into the cluster that the backup came from would repeat events that were acknowledged long ago, after later ones. A backend that keeps keys for a day would pay twice. So a shard ignores its own export, unless it has accepted a loss since, or its count is lower than it was.
 A new cluster cannot know what was acknowledged after the backup, so it gives them all.
 
+## Under load
+
+Four real servers with PostgreSQL and 16 shards held 40,000 to 45,000 unread events, with some shards full. All were killed. In three runs, 40 players were back before the backend's first read, and one server was killed during it.
+
+| Way | Missing | Out of order | Dropped, as reported |
+| --- | --- | --- | --- |
+| `adopt-store` and `save-disks` | 30, 44 and 31, which new events pushed out of full shards | 0 | Exactly those, and the ones from before |
+| A backup, into 32 shards | 0 | 0 | Exactly the ones from before |
+
 ## What it leaves
 
 - A stop still writes no event to the store. `adopt-store` without the old disks loses them, says so, and the backend gets a gap.
