@@ -266,6 +266,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`queue-delays-carrier`](queue-delays-carrier.md) | Mended |
 | [`balance-moves-in-shortage`](balance-moves-in-shortage.md) | Open |
 | [`handover-stops-idle-time`](handover-stops-idle-time.md) | Mended |
+| [`xdp-behind-nat64`](xdp-behind-nat64.md) | Mended |
+| [`client-keeps-dead-flow`](client-keeps-dead-flow.md) | Mended |
 
 ### The demo and the tutorial
 

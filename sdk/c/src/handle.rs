@@ -57,6 +57,7 @@ impl SurefootClient {
     }
 
     pub(crate) fn send(&mut self, now: Time) -> Outcome {
+        self.sockets.note_status(now, self.inner.status(now));
         let sent = self.sockets.send(|out| self.inner.poll_transmit(now, out));
         sent.map_err(|_| SurefootResult::System)
     }

@@ -2,20 +2,47 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use surefoot_client::Status;
+use surefoot_game::Time;
 
 const MAX_DATAGRAM_BYTES: usize = 1500;
 /// So that a flood cannot hold up a frame for long.
 const DATAGRAMS_PER_CALL: usize = 512;
+/// Longer than any failover, so that a crash makes no player change its port.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+/// Each port takes a place in every NAT and relay on the way, so a long outage must not use many.
+const MOST_DOUBLINGS: u32 = 3;
 
 /// UDP sockets that never block. There is one for each version of IP, opened when it is first
 /// needed, because not every system has both.
 #[derive(Default)]
 pub struct Sockets {
     by_version: [Option<UdpSocket>; 2],
+    /// The ones before those, at which an answer may still arrive.
+    retired: [Option<UdpSocket>; 2],
+    /// Since when the player has not played, or last had fresh ports, and how often it has had them.
+    stuck: Option<(Time, u32)>,
     outgoing: Vec<u8>,
 }
 
 impl Sockets {
+    /// Call it before each [`Sockets::send`]. A player that has not played for some seconds gets fresh
+    /// ports. A balancer or a NAT may have tied its flow to a machine that is gone, and every retry from
+    /// the same port would keep that tie alive.
+    pub fn note_status(&mut self, now: Time, status: Status) {
+        if status == Status::Playing {
+            self.stuck = None;
+            return;
+        }
+        let (since, renewals) = *self.stuck.get_or_insert((now, 0));
+        if now - since >= FIRST_PATIENCE * (1 << renewals.min(MOST_DOUBLINGS)) {
+            self.retired = std::mem::take(&mut self.by_version);
+            self.stuck = Some((now, renewals + 1));
+        }
+    }
+
     /// Sends what `poll` writes, to where it says, until it gives `None`. This fails only if the
     /// system refuses sockets of both versions. A datagram that cannot leave is as good as lost.
     pub fn send(
@@ -38,7 +65,7 @@ impl Sockets {
     /// Hands over each datagram that has arrived, with its sender.
     pub fn receive(&self, mut handle: impl FnMut(SocketAddr, &mut [u8])) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        for socket in self.by_version.iter().flatten() {
+        for socket in self.retired.iter().chain(&self.by_version).flatten() {
             for _ in 0..DATAGRAMS_PER_CALL {
                 match socket.recv_from(&mut buffer) {
                     Ok((size, from)) => handle(from, &mut buffer[..size]),
