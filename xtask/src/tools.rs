@@ -10,7 +10,10 @@ const PACKAGES: [(&str, &str); 31] = [
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("python3-psycopg2", "/usr/bin/python3 -c 'import psycopg2'"),
     ("dpdk-dev", "command -v dpdk-testpmd"),
-    ("librte-net-memif23", "find /usr/lib* /usr/local/lib* -name 'librte_net_memif.so*' | grep ."),
+    (
+        "^librte-net-memif[0-9]+$",
+        "find /usr/lib* /usr/local/lib* -name 'librte_net_memif.so*' | grep .",
+    ),
     ("nftables", "command -v nft"),
     ("iproute2", "command -v ip"),
     ("util-linux", "command -v unshare && command -v setpriv && command -v fsfreeze"),

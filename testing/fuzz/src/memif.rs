@@ -77,7 +77,8 @@ pub fn memif(bytes: &[u8]) {
         between.pass_on([far, near], plan.lie.as_ref());
         [listener, client].map(|end| end.join().expect("the handshake does not panic"))
     });
-    assert!(between.has_lied || ends.iter().all(Result::is_ok));
+    let refusal = ends.iter().find_map(|end| end.as_ref().err());
+    assert!(between.has_lied || refusal.is_none(), "{refusal:?}");
     let mut ends = ends.map(|end| end.ok().and_then(|mut it| it.rings.pop()));
     let (mut on_the_way, mut sent) = ([VecDeque::new(), VecDeque::new()], 0u8);
     for next in crate::script(rest.take_rest(), 200) {
@@ -180,9 +181,11 @@ fn receive(from: &OwnedFd) -> Option<(Vec<u8>, Option<File>)> {
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut message, mut attached) = (vec![0; 128], RecvAncillaryBuffer::new(&mut room));
     let parts = &mut [IoSliceMut::new(&mut message)];
-    net::recvmsg(from, parts, &mut attached, RecvFlags::CMSG_CLOEXEC)
-        .ok()
-        .filter(|it| it.bytes > 0)?;
+    // libFuzzer's alarm interrupts it now and then.
+    let outcome = rustix::io::retry_on_intr(|| {
+        net::recvmsg(from, parts, &mut attached, RecvFlags::CMSG_CLOEXEC)
+    });
+    outcome.ok().filter(|it| it.bytes > 0)?;
     let file = attached.drain().find_map(|it| match it {
         RecvAncillaryMessage::ScmRights(mut all) => all.next().map(File::from),
         _ => None,

@@ -20,6 +20,8 @@ use tempfile::TempDir;
 /// The program of DPDK's that forwards frames. Debian has it in `dpdk-dev`.
 pub const TESTPMD: &str = "dpdk-testpmd";
 
+/// It has 32 ports, and each server takes two.
+const MOST_BEHIND_DPDK: u8 = 16;
 /// As `docs/memif.md` advises.
 const BUFFER_BYTES: u32 = 128;
 
@@ -67,6 +69,11 @@ impl MemifLinks {
     /// The arguments of one [`TESTPMD`] that joins every link, and polls on each of `cores`. Its other
     /// threads run on `chores`. The generators' ends must be open, since it connects to each only once.
     pub fn testpmd_arguments(&self, cores: &[usize], chores: &[usize]) -> io::Result<Vec<String>> {
+        if self.servers > MOST_BEHIND_DPDK {
+            return Err(io::Error::other(format!(
+                "DPDK has ports for {MOST_BEHIND_DPDK} servers at most"
+            )));
+        }
         let chores = Vec::from_iter(chores.iter().map(usize::to_string)).join(",");
         let pollers = cores.iter().zip(1..).map(|(core, thread)| format!(",{thread}@{core}"));
         let mut arguments = vec![format!("--lcores=0@({chores}){}", String::from_iter(pollers))];

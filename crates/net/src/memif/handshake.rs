@@ -101,6 +101,8 @@ impl Connection {
         }
         send(control, Connect { name }, None)?;
         expect::<Connected>(control)?;
+        // Only now, because a handshake that fails is repeated many times a second.
+        regions[0].touch();
         Ok(Connection::of(rings, bad_descriptors))
     }
 
@@ -137,7 +139,6 @@ pub(super) fn make_memory(len: u32) -> io::Result<(OwnedFd, Arc<[SharedMemory]>)
     ftruncate(&file, len.into())?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     let memory = SharedMemory::map(file.as_fd(), len)?;
-    memory.touch();
     Ok((file, [memory].into()))
 }
 

@@ -31,10 +31,10 @@ impl SharedMemory {
         Ok(SharedMemory { mapping: Mapping::new(len, Some((file, 0)))?, len })
     }
 
-    /// Takes every page fault of fresh memory now, so that no worker has to.
+    /// Takes every page fault now, so that no worker has to.
     pub fn touch(&self) {
         let pages = self.words().iter().step_by(rustix::param::page_size() / size_of::<u64>());
-        pages.for_each(|word| word.store(0, Relaxed));
+        pages.for_each(|word| _ = std::hint::black_box(word.load(Relaxed)));
     }
 
     #[inline(always)]
