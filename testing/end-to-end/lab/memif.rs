@@ -1,4 +1,5 @@
-//! The memif path, whose lab needs root. `SUREFOOT_IO=memif` puts all the other trials on it too.
+//! The memif path, whose lab needs root. `SUREFOOT_IO=memif` puts the other trials on it too,
+//! except those that need sockets.
 
 use crate::harness::{Bench, run};
 use crate::xdp::trial_as_root;
