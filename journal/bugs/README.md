@@ -73,7 +73,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`backlog-forgotten-at-failover`](backlog-forgotten-at-failover.md) | Mended |
 | [`backup-overwritten-in-restore`](backup-overwritten-in-restore.md) | Mended |
 | [`restore-drops-held-commands`](restore-drops-held-commands.md) | Mended |
-| [`new-zone-outruns-witnesses`](new-zone-outruns-witnesses.md) | Open |
+| [`new-zone-outruns-witnesses`](new-zone-outruns-witnesses.md) | Mended |
 
 ### Wrong answers
 
@@ -111,7 +111,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Mended |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Mended |
-| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
+| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Mended |
 | [`halt-makes-gap`](halt-makes-gap.md) | Mended |
 | [`wiped-world-adopted`](wiped-world-adopted.md) | Mended |
 | [`adopted-ahead`](adopted-ahead.md) | Open |
@@ -122,8 +122,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restore-keeps-old-inputs`](restore-keeps-old-inputs.md) | Mended |
 | [`unknown-after-restarts`](unknown-after-restarts.md) | Mended |
 | [`deposed-leader-ends-client`](deposed-leader-ends-client.md) | Mended |
-| [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Open |
-| [`writer-makes-half-a-change`](writer-makes-half-a-change.md) | Open |
+| [`reader-makes-half-a-change`](reader-makes-half-a-change.md) | Mended |
+| [`writer-makes-half-a-change`](writer-makes-half-a-change.md) | Mended |
 | [`stepped-repeat-kicks-again`](stepped-repeat-kicks-again.md) | Mended |
 | [`frame-dated-by-one-clock`](frame-dated-by-one-clock.md) | Mended |
 
@@ -233,7 +233,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 | [`new-store-bars-old-tools`](new-store-bars-old-tools.md) | Mended |
 | [`latin1-refuses-names`](latin1-refuses-names.md) | Mended |
-| [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Open |
+| [`unconfirmed-change-stalls-facts`](unconfirmed-change-stalls-facts.md) | Mended |
 | [`view-keeps-undone-upgrade`](view-keeps-undone-upgrade.md) | Mended |
 | [`old-backend-cannot-read`](old-backend-cannot-read.md) | Mended |
 

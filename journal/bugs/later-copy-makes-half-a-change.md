@@ -1,6 +1,6 @@
 # `later-copy-makes-half-a-change`
 
-Open. If the store goes back and takes more changes, and its later copy is then brought back or merged, half of an unconfirmed change of several facts can be made.
+Mended. If the store goes back and takes more changes, and its later copy is then brought back or merged, half of an unconfirmed change of several facts can be made.
 
 A tester, a model, found it with real processes. It is what the fix of [`repair-makes-half-a-change`](repair-makes-half-a-change.md) has left.
 
@@ -18,6 +18,10 @@ A gap was marked **void** if its writer had heard so many servers that any confi
 
 To ask the peers again just before the mark would still miss a change that is being confirmed in the other copy, and witnesses that have been retired. A sound mark needs those who are asked to promise that they will witness nothing earlier. So it was taken back: half of a refused change is milder than a lost one.
 
-## Test
+## Fix
 
-[The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) is expected to fail.
+No log is joined with another by name. The copy that returns is of an earlier term than the rival change, so it is replaced whole. See [the decision](../decisions/facts-head.md).
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

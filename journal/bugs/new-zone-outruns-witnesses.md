@@ -1,6 +1,6 @@
 # `new-zone-outruns-witnesses`
 
-Open. While zones are added to a cluster of seven or more, servers that are cut off from etcd confirm a change of facts by the old quorum. If they die as the store goes back, the others believe that store, and nothing says that the change is lost.
+Mended. While zones are added to a cluster of seven or more, servers that are cut off from etcd confirm a change of facts by the old quorum. If they die as the store goes back, the others believe that store, and nothing says that the change is lost.
 
 A tester, a model, found it by reading the fix of [`growth-outruns-witnesses`](growth-outruns-witnesses.md), and showed it with real processes.
 
@@ -29,6 +29,10 @@ Count a server as a newcomer also if its zone differs from the one that the coor
 
 It has not been tried. It changes a message between servers, and would not cover a change of zone after the witnesses have died.
 
-## Test
+## Fix
 
-[The tester's script](../../testing/reproductions/record/new-zone-outruns-witnesses.py) is expected to fail.
+There is no quorum of witnesses any more. Shard 0 logs each confirmed change, and its replicas follow changes of members and zones as every shard's do. See [the decision](../decisions/facts-head.md).
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/new-zone-outruns-witnesses.py) must pass, and so must the simulator's story `facts`, which found this bug too.

@@ -1,6 +1,6 @@
 # `reader-makes-half-a-change`
 
-Open. If the store goes back while two servers are cut off, half of an unconfirmed change of several facts is made when they return. No later copy of the store is needed, and no operator's act but the restore.
+Mended. If the store goes back while two servers are cut off, half of an unconfirmed change of several facts is made when they return. No later copy of the store is needed, and no operator's act but the restore.
 
 A tester, a model, found it with real processes. It is [`repair-makes-half-a-change`](repair-makes-half-a-change.md), with one more server in the zone, and is the price of [`restarted-witness-drops-fact`](restarted-witness-drops-fact.md).
 
@@ -22,7 +22,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`, in which the second se
 
 By reading, the request's receipt is put back too, and `receipts::find` prefers it to a refusal's. So a repeat with the same `Idempotency-Key` can get 412 first, and 200 afterwards. A server that has borrowed the change does the same as one that has read it. So does the writer, if the store [goes back twice](writer-makes-half-a-change.md).
 
-## Why it is open
+## Why it stayed open
 
 Neither cure was built. Each was judged by reading.
 
@@ -31,6 +31,10 @@ Neither cure was built. Each was judged by reading.
 | A reader gives up what lies in a gap, as the writer does | It cannot know that the change was not confirmed. That [lost confirmed changes](restarted-witness-drops-fact.md) |
 | Put a gap's records back only if the store has changed none of their names since, and otherwise doubt it | It deletes nothing by itself. But an operator's only way out of that doubt is to accept the loss, which gives up the gap's confirmed changes too, and today those come back. Records do not say which request they belong to, so the doubt cannot be narrowed to one |
 
-## Test
+## Fix
 
-[The tester's script](../../testing/reproductions/record/reader-makes-half-a-change.py) is expected to fail.
+No log is joined with another by name. The rival change is of a later term, so the returning mirror is replaced whole. See [the decision](../decisions/facts-head.md).
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/reader-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

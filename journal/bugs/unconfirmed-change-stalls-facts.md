@@ -1,6 +1,6 @@
 # `unconfirmed-change-stalls-facts`
 
-Open. If a server is killed as the store goes back, and it alone held a change of facts that was not yet confirmed, facts stay at 503 and players learn none, until the loss is accepted.
+Mended. If a server is killed as the store goes back, and it alone held a change of facts that was not yet confirmed, facts stay at 503 and players learn none, until the loss is accepted.
 
 The check of the promises saw it once, in `world-old-store` 14110. A developer and a tester, both models, then reproduced the symptom with real processes. Nothing shows that the first run had no other cause.
 
@@ -13,7 +13,7 @@ In the tester's form, those two already gave facts from the old store, and stopp
 
 A server notes on its disk how far it has read or written, and tells its peers. That position does not say whether the change was confirmed, so all must assume it.
 
-## Why it is open
+## Why it stayed open
 
 None of these was built. Each was judged by reading.
 
@@ -26,6 +26,10 @@ None of these was built. Each was judged by reading.
 
 The stall costs an operator's word, and [no longer any confirmed change](doubt-bars-repair.md).
 
-## Test
+## Fix
 
-[The script](../../testing/reproductions/record/unconfirmed-change-stalls-facts.py) is expected to fail.
+A store is judged by the tip that shard 0 has logged, and no longer by what any server has read. The disks' notes count only after a salvage of that shard, where this stall can still happen. See [the decision](../decisions/facts-head.md).
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/unconfirmed-change-stalls-facts.py) must pass, and so must the simulator's story `facts`, which found this bug too.

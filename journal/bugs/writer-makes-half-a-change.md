@@ -1,6 +1,6 @@
 # `writer-makes-half-a-change`
 
-Open. If the store goes back twice while one server is cut off, half of an unconfirmed change of several facts can be made, though a rival change has ruled it out.
+Mended. If the store goes back twice while one server is cut off, half of an unconfirmed change of several facts can be made, though a rival change has ruled it out.
 
 A tester, a model, showed it with real processes. It is a regression of the fix of [`refusal-bars-repair`](refusal-bars-repair.md). That fix stays, since the bug before it lost confirmed changes.
 
@@ -26,6 +26,10 @@ A server that has only read the change does the same, as in [`reader-makes-half-
 
 Keep the records that an own write has replaced until the mirror vouches for it. In doubt, put back the facts as they were at `vouched`, and take the store no further. That mends both this and `refusal-bars-repair`. It was not built.
 
-## Test
+## Fix
 
-[The tester's script](../../testing/reproductions/record/writer-makes-half-a-change.py) is expected to fail.
+No log is joined with another by name. The writer may put its change back whole, but the rival is of a later term, so the others then replace the store whole. See [the decision](../decisions/facts-head.md).
+
+## Tests
+
+[The tester's script](../../testing/reproductions/record/writer-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

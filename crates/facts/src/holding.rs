@@ -10,10 +10,7 @@ use surefoot_types::facts::{Fact, Facts};
 
 use crate::keeper::BATCH;
 use crate::service::Change;
-use crate::{
-    Answer, Append, Atlas, Edit, Host, Loan, Migration, Mirror, Page, Refusal, Sketch, Value,
-    receipts,
-};
+use crate::{Answer, Atlas, Edit, Host, Migration, Mirror, Refusal, Sketch, Value, receipts};
 
 /// Nobody waits for the store or a peer while it has this locked.
 pub struct Holding {
@@ -50,30 +47,21 @@ impl Holding {
         &self.mirror
     }
 
-    pub fn renewal(&mut self, cluster: u64) -> Option<Append> {
-        self.mirror.renewal(cluster)
+    pub fn renewal(&mut self) -> Option<Vec<(String, Option<Value>)>> {
+        self.mirror.renewal()
     }
 
-    pub fn take_page(&mut self, page: Page, vouched: u64) {
-        self.mirror.vouch(vouched);
-        self.unplaced.extend(self.mirror.take(page));
-    }
-
-    pub fn take_own(&mut self, page: Page) {
-        self.unplaced.extend(self.mirror.take_own(page));
-    }
-
-    pub fn take_loan(&mut self, loan: Loan, vouched: u64) {
-        self.mirror.vouch(vouched);
-        self.unplaced.extend(self.mirror.take_loan(loan));
+    /// `change` returns the names of the facts that it may have changed.
+    pub fn change(&mut self, change: impl FnOnce(&mut Mirror) -> Vec<String>) {
+        self.unplaced.extend(change(&mut self.mirror));
     }
 
     /// Gives the workers the mirror's facts.
     pub fn publish(&mut self, host: &impl Host) -> Result<()> {
-        let position = self.mirror.furthest();
+        let position = self.mirror.head().position;
         self.place(host)?;
         let has_news = std::mem::take(&mut self.has_news);
-        if has_news || self.published.last().is_none_or(|it| it.position < position) {
+        if has_news || self.published.last().is_none_or(|it| it.position != position) {
             let mut facts = self.atlas.by_place().clone();
             facts.position = position;
             facts.unreadable = self.unreadable.values().copied().collect();

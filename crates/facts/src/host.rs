@@ -1,6 +1,5 @@
 //! All that the logic of facts needs of the server that it runs in.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,21 +9,31 @@ use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use surefoot_game::Time;
 use surefoot_types::facts::Facts;
+use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::map::ServerId;
 use surefoot_types::store::Run;
 
 use crate::turns::Word;
-use crate::{Answer, Append, Fence, Loan, Page, PassedOn, Record, Seen};
+use crate::{Answer, Append, Fence, Head, Loan, PAGE_RECORDS, Page, PassedOn, Record};
 
 /// What one server tells another, which gives it to [`Service::answer`](crate::Service::answer).
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Message {
-    /// The log has got this far.
-    Seen(u64),
-    /// The same, but it is answered only once the receiver is a witness of that.
-    Witness(u64),
+    /// It only asks.
+    Ask,
+    /// The receiver is to read the log this far, and note that on its disk.
+    Hold(Tip),
     /// The sender wants a turn, or no longer does.
     Turn(Word),
+}
+
+/// The answer to any [`Message`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Holds {
+    /// The tip of the facts that the server's workers have, if they have any.
+    pub held: Option<Tip>,
+    /// See [`Host::noted`].
+    pub noted: Option<Tip>,
 }
 
 /// Why a call got no answer.
@@ -68,8 +77,8 @@ pub trait Host {
     /// Is told after each round of the keeper why facts cannot change here, if they cannot.
     fn report(&self, trouble: Option<&str>);
 
-    /// The zone of each member, as this server last heard from the coordinator.
-    fn members(&self) -> BTreeMap<ServerId, String>;
+    /// The members, as this server last heard of them from the coordinator.
+    fn members(&self) -> Vec<ServerId>;
     /// The runs of the store that it has heard of, in order.
     fn listed_runs(&self) -> Vec<Run>;
     /// Has the store's present run listed soon.
@@ -87,15 +96,19 @@ pub trait Host {
     async fn confirm_reads(&self) -> Result<()>;
     /// For how long the present call has heard nothing from the store.
     fn store_silence(&self) -> Duration;
+    /// How much of the store's log is replaced at a time.
+    fn names_in_a_transaction(&self) -> usize {
+        PAGE_RECORDS
+    }
 
     /// Those in other zones come first, and then those that follow this server. `None` if it cannot tell.
     async fn peers_that_are_up(&self) -> Option<Vec<ServerId>>;
     /// The peer that is to make the changes which lose a race, unless that is this server.
     async fn writer(&self) -> Option<ServerId>;
     /// Sends a message at once, whether or not its answer is awaited.
-    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Seen>>;
+    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Holds>>;
     /// Calls [`Service::lend`](crate::Service::lend) on a peer.
-    async fn borrow(&self, from: ServerId, after: u64) -> Option<Loan>;
+    async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan>;
     /// Calls [`Service::change_for_peer`](crate::Service::change_for_peer) on a peer.
     async fn pass_on(
         &self,
@@ -103,10 +116,12 @@ pub trait Host {
         change: PassedOn,
     ) -> Result<Answer<Vec<Record>>, Unanswered>;
 
-    /// Returns whether this server's disk has noted that position in time.
-    async fn save_soon(&self, position: u64) -> bool;
-    /// Passes that on to any process that replaces this one.
-    fn note_informed(&self, run: Run, position: u64);
+    /// Takes an offer to the leader of shard 0, and returns the head once that is committed.
+    async fn offer(&self, offer: FactsOffer, patience: Duration) -> Option<FactsHead>;
+    /// The latest tip on this server's disk. It is `None` if that disk may have lost one.
+    fn noted(&self) -> Option<Tip>;
+    /// Tries to get this tip onto the disk, unless that has a later one.
+    async fn note(&self, tip: Tip);
 
     /// What the game makes of each fact of an earlier version. It blocks.
     fn migrate(

@@ -1,4 +1,4 @@
-//! The loop of the facts' thread: read the store's news, tell the workers, and make the changes that wait.
+//! The one task that uses the store: it reads the news, tells the workers, and makes the changes that wait.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,11 +8,14 @@ use anyhow::{Result, bail, ensure};
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt};
 use surefoot_game::Time;
+use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::store::Run;
 
+use crate::loans::NEWS_WITHIN;
+use crate::markers::ACCEPTED_LOSS;
 use crate::service::{Change, Job, Outcome};
 use crate::turns::Racer;
-use crate::{ACCEPTED_LOSS, Answer, Append, Edit, Host, Page, Record, Refusal, Service, receipts};
+use crate::{Answer, Append, Edit, Host, Mirror, Page, Record, Refusal, Service, Value, receipts};
 
 /// So many edits end a batch.
 pub const BATCH: usize = 4_096;
@@ -23,18 +26,33 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A server that has written no page of a renewal for so long is relieved.
 const RENEWER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
 
-const HAS_LOST: &str = "the store has lost confirmed changes of facts, or one that was under way, \
-    which this server lacks too: unless another puts them back, merge the store's later copy, or give \
-    `\"accept_loss\": true` to POST /v1/facts";
-const MAY_HAVE_LOST: &str = "too many servers have not answered since this one or the store started, \
-    and they may know of later facts: start or retire them, or give `\"accept_loss\": true` to \
+const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
+    unless another puts them back, merge the store's later copy, or give `\"accept_loss\": true` to \
     POST /v1/facts";
+const HAS_LOST_ANY: &str =
+    "the store has lost confirmed changes of facts, or one that was under way";
+const MAY_HAVE_LOST: &str = "too many servers have not answered, or have lost their disks, and they \
+    may know of later facts than shard 0 does: start or retire them, or give `\"accept_loss\": true` \
+    to POST /v1/facts";
+const TORN: &str = "the store's facts are half replaced: unless a server finishes that, run \
+    `merge-store` again, or bring back any copy of the store";
 
-/// The one task that uses the store. It blocks, and so needs a thread of its own.
+/// It blocks, and so needs a thread of its own.
 pub struct Keeper {
     queue: mpsc::Receiver<Job>,
+    /// The last run of the store that was found to have every confirmed change.
+    believed: Option<Run>,
     primary_checked_at: Time,
     racer: Racer,
+}
+
+/// Whether the store may be used.
+#[derive(Clone, Copy)]
+enum Standing {
+    /// It may, in the term of this head.
+    Believed(FactsHead),
+    /// Why not, and the offer with which an accepted loss would begin a term.
+    Doubted(&'static str, FactsOffer),
 }
 
 /// A transaction, and for each change in it the verdict: its first revision, or its refusal.
@@ -42,20 +60,21 @@ type Draft = (Append, Vec<Answer<u64>>);
 
 impl Keeper {
     pub(crate) fn new(queue: mpsc::Receiver<Job>) -> Keeper {
-        Keeper { queue, primary_checked_at: Time(0), racer: Racer::default() }
+        Keeper { queue, believed: None, primary_checked_at: Time(0), racer: Racer::default() }
     }
 
     /// Returns once the workers have been given the facts, or the first attempt to get them has failed.
+    /// It does not ask shard 0, which may be waiting for this very server.
     pub async fn start(&mut self, facts: &Service<impl Host>) {
-        self.work(facts, Vec::new()).await;
+        read_store(facts).await.and_then(|()| facts.publish(false)).ok();
         if facts.held().is_none() {
-            facts.borrow_from_best(facts.peers()).await;
+            facts.borrow_from_best(facts.host.members()).await;
         }
     }
 
     /// It never returns.
     pub async fn run(&mut self, facts: &Service<impl Host>) {
-        let mut wait = POLL_EVERY;
+        let mut wait = Duration::ZERO;
         loop {
             let (mut jobs, mut edits) = (Vec::new(), 0);
             let mut next = facts.host.within(wait, self.queue.next()).await;
@@ -88,8 +107,7 @@ impl Keeper {
         if let Some(why) = trouble {
             changes.into_iter().for_each(|it| _ = it.reply.send(Err(Refusal::unavailable(&why))));
         }
-        let holding = facts.holding.lock();
-        reads.into_iter().for_each(|read| read(outcome.as_ref().map(|()| holding.mirror())));
+        facts.look(|mirror| reads.into_iter().for_each(|it| it(outcome.as_ref().map(|()| mirror))));
         outcome.is_ok()
     }
 
@@ -112,61 +130,81 @@ impl Keeper {
     ) -> Result<()> {
         let (host, began) = (&facts.host, facts.host.now());
         loop {
-            let doubt = catch_up(facts).await?;
+            let shown = facts.shown.load(Relaxed);
+            let standing = self.catch_up(facts).await?;
             changes.retain(|it| !it.reply.is_canceled());
-            if let Some(doubt) = doubt {
-                for refused in changes.extract_if(.., |it| !it.way.accepts_loss) {
-                    refused.reply.send(Err(Refusal::unavailable(doubt))).ok();
+            match standing {
+                Standing::Doubted(why, _) => {
+                    for refused in changes.extract_if(.., |it| !it.way.accepts_loss) {
+                        refused.reply.send(Err(Refusal::unavailable(why))).ok();
+                    }
+                    ensure!(!changes.is_empty(), why);
                 }
-                // An accepted loss gives up all that the store lacks, so what is held here goes back first.
-                let repairs = facts.holding.lock().mirror().repairs_in_doubt();
-                ensure!(repairs || !changes.is_empty(), doubt);
-            }
-            let lost = facts.holding.lock().mirror().lost();
-            if lost > 0 {
-                let repair = facts.holding.lock().mirror().repair(host.cluster());
-                if self.commit(facts, repair).await? {
-                    tracing::warn!(lost, "the store has lost changes of facts: putting them back");
+                Standing::Believed(head) if facts.look(Mirror::awaits_renewal) => {
+                    renew(facts, head).await?;
+                    continue;
                 }
-                continue;
-            }
-            if doubt.is_none() && facts.holding.lock().mirror().awaits_renewal() {
-                self.renew(facts).await?;
-                continue;
+                // Players were shown a change that has been dropped, and go by no earlier position.
+                Standing::Believed(head) if facts.look(|it| it.head().position) < shown => {
+                    let nothing = vec![(receipts::PREFIX.into(), None)];
+                    write(facts, facts.look(|it| append_in(head, host, it, shown, nothing))?)
+                        .await?;
+                    continue;
+                }
+                Standing::Believed(_) => {}
             }
             if !changes.is_empty() && !self.racer.give_way(host, &facts.turns).await {
-                self.try_changes(facts, changes, doubt.is_some(), began).await?;
+                self.try_changes(facts, changes, standing, began).await?;
             }
-            if changes.is_empty() && doubt.is_none() {
+            if changes.is_empty() && matches!(standing, Standing::Believed(_)) {
                 return Ok(());
             }
         }
     }
 
-    /// Writes a renewal's pages, or follows the server that does. They change no value, so the workers
-    /// are told only afterwards.
-    async fn renew(&mut self, facts: &Service<impl Host>) -> Result<()> {
-        let host = &facts.host;
+    /// Makes the store and the mirror the same, and judges them by the head.
+    async fn catch_up(&mut self, facts: &Service<impl Host>) -> Result<Standing> {
+        let mut has_asked = false;
         loop {
-            let Some(page) = facts.holding.lock().renewal(host.cluster()) else { return Ok(()) };
-            if !self.write(facts, page).await? {
-                break;
-            }
-        }
-        let look = || {
-            let holding = facts.holding.lock();
-            (holding.mirror().head(), holding.mirror().awaits_renewal())
-        };
-        let (mut last, mut moved_at) = (look().0, host.now());
-        while host.now() - moved_at < RENEWER_IS_GONE_AFTER {
+            // A store that is read after the head is known has every change that the head takes in.
+            let head = facts.head();
             read_store(facts).await?;
-            match look() {
-                (head, awaits) if !awaits || head.run != last.run => break,
-                (head, _) if head != last => (last, moved_at) = (head, host.now()),
-                _ => host.sleep(POLL_EVERY).await,
+            while facts.look(|it| it.behind().is_some()) {
+                replace_store(facts).await?;
+                read_store(facts).await?;
             }
+            let (run, tip, is_torn) = facts.look(|it| (it.head().run, it.tip(), it.is_torn()));
+            ensure!(!is_torn, TORN);
+            let is_in_term = head.term > 0 && head.run == run && tip.term <= head.term;
+            let is_believed = is_in_term && tip >= head.confirmed;
+            facts.publish(is_believed)?;
+            if is_believed {
+                self.believed = Some(run);
+                return Ok(Standing::Believed(head));
+            } else if !std::mem::replace(&mut has_asked, true) {
+                let asked = facts.offer(FactsOffer::default()).await;
+                asked.map_err(|why| {
+                    if tip < facts.least_tip() { why.context(HAS_LOST_ANY) } else { why }
+                })?;
+                continue;
+            } else if facts.head() != head {
+                continue;
+            }
+            check_listed(&facts.host, run)?;
+            // Players may know a change that was never confirmed. It is dropped only if no peer has it.
+            let peers = facts.host.peers_that_are_up().await.unwrap_or_default();
+            facts.host.within(NEWS_WITHIN, facts.borrow_from_best(peers)).await;
+            if facts.look(Mirror::tip) > tip {
+                continue;
+            }
+            let (offer, is_sure) =
+                facts.next_term(head, (run, tip), self.believed == Some(run)).await?;
+            match (is_in_term, is_sure) {
+                (true, _) => return Ok(Standing::Doubted(HAS_LOST, offer)),
+                (_, false) => return Ok(Standing::Doubted(MAY_HAVE_LOST, offer)),
+                _ => facts.offer(offer).await?,
+            };
         }
-        Ok(())
     }
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
@@ -174,7 +212,7 @@ impl Keeper {
         &mut self,
         facts: &Service<impl Host>,
         changes: &mut Vec<Change>,
-        is_in_doubt: bool,
+        standing: Standing,
         began: Time,
     ) -> Result<()> {
         let unix_ms = facts.host.unix_ms().await?;
@@ -183,9 +221,26 @@ impl Keeper {
         for late in changes.extract_if(.., is_late) {
             late.reply.send(Err(Refusal::unavailable("the change has waited too long"))).ok();
         }
-        let (append, verdicts) = draft(facts, changes, is_in_doubt, unix_ms)?;
-        let head = append.head;
-        if !self.commit(facts, append).await? {
+        let (append, verdicts) = draft(facts, changes, standing, unix_ms)?;
+        let (term, is_empty) = (standing.head().term, append.records.is_empty());
+        let tip = match append.records.last() {
+            Some((position, _)) => Some(Tip { term, position: *position }),
+            None => Some(facts.look(Mirror::tip)).filter(|it| it.term == term),
+        };
+        if let Standing::Doubted(_, offer) = standing
+            && !is_empty
+        {
+            let begun = facts.offer(offer).await?;
+            if (begun.term, begun.run) != (term, append.head.run) {
+                return Ok(());
+            }
+        }
+        if is_empty {
+            // Refusals alone write nothing, but must not go by a deposed primary's facts.
+            self.check_primary(&facts.host, true).await?;
+        } else if write(facts, append).await? {
+            facts.publish(true)?;
+        } else {
             for it in std::mem::take(changes) {
                 match it.way.writer {
                     Some(writer) => _ = it.reply.send(Ok(Outcome::PassOn(writer, it.edits))),
@@ -197,89 +252,112 @@ impl Keeper {
             }
             return Ok(());
         }
-        if is_in_doubt && verdicts.iter().any(Result::is_ok) {
-            facts.note_informed(head.run);
-        }
-        for (Change { edits, reply, .. }, verdict) in changes.drain(..verdicts.len()).zip(verdicts)
+        for (Change { edits, way, reply }, verdict) in changes.drain(..verdicts.len()).zip(verdicts)
         {
+            // An acceptance that finds nothing to accept and changes nothing needs no other server.
+            let is_idle = way.accepts_loss
+                && matches!(standing, Standing::Believed(_))
+                && edits.iter().all(|it| it.name.starts_with(receipts::PREFIX));
             let saved = |(Edit { name, value, .. }, revision)| Record { name, revision, value };
-            let made = |first: u64| {
-                let records = edits.into_iter().zip(first..).map(saved);
-                Outcome::Made(records.filter(|it| it.value.is_some()).collect(), head)
+            let put = |first: u64| {
+                edits.into_iter().zip(first..).map(saved).filter(|it| it.value.is_some()).collect()
             };
-            reply.send(verdict.map(made)).ok();
+            reply.send(Ok(Outcome::Judged(verdict.map(put), tip.filter(|_| !is_idle)))).ok();
         }
         Ok(())
     }
+}
 
-    /// [`Keeper::write`], and then tells the workers.
-    async fn commit(&mut self, facts: &Service<impl Host>, append: Append) -> Result<bool> {
-        let (head, has_records) = (append.head, !append.records.is_empty());
-        let is_written = self.write(facts, append).await?;
-        // Players keep what they know, rather than learn facts that are known to be old.
-        let is_latest = head.position >= facts.position.load(Relaxed);
-        if is_written && has_records && (facts.held().is_some() || is_latest) {
-            facts.publish(&mut facts.holding.lock())?;
+impl Standing {
+    /// The head in whose term changes are made.
+    fn head(self) -> FactsHead {
+        match self {
+            Standing::Believed(head) | Standing::Doubted(_, FactsOffer { head, .. }) => head,
         }
-        Ok(is_written)
-    }
-
-    /// Writes to the store, and then to the mirror. Returns false if another server has written first.
-    async fn write(&mut self, facts: &Service<impl Host>, append: Append) -> Result<bool> {
-        check_listed(&facts.host, append.head.run)?;
-        // Refusals alone write nothing, but must not go by a deposed primary's facts.
-        if append.records.is_empty() {
-            return self.check_primary(&facts.host, true).await.map(|()| true);
-        }
-        if !facts.host.append(append.clone()).await? {
-            return Ok(false);
-        }
-        let (Append { expected, head, records, .. }, mut holding) = (append, facts.holding.lock());
-        ensure!(holding.mirror().head() == expected, "the store was slow to answer");
-        holding.take_own(Page { head, records });
-        Ok(true)
     }
 }
 
-/// A server believes an old store, once mended, only if it holds every change that it knows of.
-///
-/// Returns why it does not believe this one, if so.
-async fn catch_up(facts: &Service<impl Host>) -> Result<Option<&'static str>> {
-    let mut known = facts.position.load(Relaxed);
-    let mut run = read_store(facts).await?;
-    if !facts.is_informed_in(run) {
-        facts.get_informed(run).await;
-        known = facts.position.load(Relaxed);
-        run = read_store(facts).await?;
-    }
-    let mut holding = facts.holding.lock();
-    if holding.mirror().furthest() < known {
-        return Ok(Some(HAS_LOST));
-    }
-    facts.publish(&mut holding)?;
-    Ok((!facts.is_informed_in(run)).then_some(MAY_HAVE_LOST))
-}
-
-async fn read_store(facts: &Service<impl Host>) -> Result<Run> {
+async fn read_store(facts: &Service<impl Host>) -> Result<()> {
     loop {
-        let (after, last) = {
-            let holding = facts.holding.lock();
-            (holding.mirror().position(), holding.mirror().head())
-        };
+        let (after, last) = facts.look(|it| (it.position(), it.head()));
         let page = facts.host.read(after).await?;
         // A server that starts has made sure already that the store is no clone's.
         if facts.held().is_some() && page.head.run != last.run {
             check_listed(&facts.host, page.head.run)?;
         }
         let mut holding = facts.holding.lock();
-        // A loan may have replaced the mirror meanwhile.
-        if holding.mirror().position() == after {
-            holding.take_page(page, facts.vouched.load(Relaxed));
-        }
-        if holding.mirror().is_current() {
-            return Ok(holding.mirror().head().run);
+        // A loan may have been taken meanwhile.
+        if (holding.mirror().position(), holding.mirror().head()) == (after, last) {
+            holding.change(|mirror| mirror.take(page));
+            if holding.mirror().is_current() {
+                return Ok(());
+            }
         }
     }
+}
+
+/// Makes the store the same as the mirror, unless another server writes to it first.
+async fn replace_store(facts: &Service<impl Host>) -> Result<()> {
+    let host = &facts.host;
+    for append in facts.look(|it| it.replacement(host.cluster(), host.names_in_a_transaction())) {
+        check_listed(host, append.head.run)?;
+        if !host.append(append).await? {
+            return Ok(());
+        }
+    }
+    tracing::warn!("the store had lost changes of facts: they were put back");
+    Ok(())
+}
+
+/// Writes a renewal's pages, or follows the server that does. They change no value, so the workers
+/// are told only afterwards.
+async fn renew(facts: &Service<impl Host>, head: FactsHead) -> Result<()> {
+    let host = &facts.host;
+    loop {
+        let Some(page) = facts.holding.lock().renewal() else { return Ok(()) };
+        if !write(facts, facts.look(|it| append_in(head, host, it, 0, page))?).await? {
+            break;
+        }
+    }
+    let look = || facts.look(|it| (it.head(), it.awaits_renewal() && it.behind().is_none()));
+    let (mut last, mut moved_at) = (look().0, host.now());
+    while host.now() - moved_at < RENEWER_IS_GONE_AFTER {
+        read_store(facts).await?;
+        match look() {
+            (head, awaits) if !awaits || head.run != last.run => break,
+            (head, _) if head != last => (last, moved_at) = (head, host.now()),
+            _ => host.sleep(POLL_EVERY).await,
+        }
+    }
+    Ok(())
+}
+
+/// The transaction that makes these changes in the head's term, from the position `least` on.
+fn append_in(
+    head: FactsHead,
+    host: &impl Host,
+    mirror: &Mirror,
+    least: u64,
+    changes: Vec<(String, Option<Value>)>,
+) -> Result<Append> {
+    // A loan may have brought another log since the store was judged.
+    let is_same = mirror.head().run == head.run && mirror.tip().term <= head.term;
+    ensure!(is_same, "the store has restarted meanwhile");
+    Ok(mirror.append(host.cluster(), head.term, least.max(head.confirmed.position + 1), changes))
+}
+
+/// Writes to the store, and then to the mirror. Returns false if another server has written first.
+async fn write(facts: &Service<impl Host>, append: Append) -> Result<bool> {
+    check_listed(&facts.host, append.head.run)?;
+    if !facts.host.append(append.clone()).await? {
+        return Ok(false);
+    }
+    let (Append { expected, head, records, .. }, mut holding) = (append, facts.holding.lock());
+    // A loan may have brought these very records.
+    if holding.mirror().head() == expected {
+        holding.change(|mirror| mirror.take(Page { head, records }));
+    }
+    Ok(true)
 }
 
 /// Only a run that the coordinator lists is known to be this cluster's, and not a clone's.
@@ -295,27 +373,32 @@ fn check_listed(host: &impl Host, run: Run) -> Result<()> {
 fn draft(
     facts: &Service<impl Host>,
     changes: &[Change],
-    is_in_doubt: bool,
+    standing: Standing,
     unix_ms: u64,
 ) -> Result<Draft> {
     let (host, cluster, mut holding) = (&facts.host, facts.host.cluster(), facts.holding.lock());
     host.check_open(holding.mirror().fence(cluster))?;
     holding.place(host)?;
     let verdicts = holding.draft(host, changes);
-    let accepts_loss = is_in_doubt && verdicts.iter().any(Result::is_ok);
-    // Any new record takes the store beyond all that a server has seen, and so ends every server's doubt.
-    let mut values = Vec::from_iter(accepts_loss.then(|| (ACCEPTED_LOSS.into(), None)));
+    let mut values = Vec::new();
+    match standing {
+        Standing::Doubted(..) if verdicts.iter().any(Result::is_ok) => {
+            values.push((ACCEPTED_LOSS.into(), None));
+        }
+        // Not even the term's marker is written, since that would end the doubt.
+        Standing::Doubted(..) => {
+            let refusals = verdicts.into_iter().map(|it| it.map(|_| 0)).collect();
+            return Ok((holding.mirror().append(cluster, 0, 0, []), refusals));
+        }
+        Standing::Believed(_) => {
+            let refused = changes.iter().zip(&verdicts).filter_map(|(change, verdict)| {
+                receipts::of_refusal(&change.edits, verdict.as_ref().err()?.0)
+            });
+            values.extend(BTreeSet::from_iter(refused).into_iter().map(|name| (name, None)));
+        }
+    }
     let has_repeat = verdicts.iter().any(|it| matches!(it, Ok(Some(_))));
     values.extend(has_repeat.then(|| (receipts::PREFIX.into(), None)));
-    if !is_in_doubt {
-        let refused = changes.iter().zip(&verdicts).filter_map(|(change, verdict)| {
-            receipts::of_refusal(&change.edits, verdict.as_ref().err()?.0)
-        });
-        values.extend(BTreeSet::from_iter(refused).into_iter().map(|name| (name, None)));
-    }
-    if !values.is_empty() || verdicts.iter().any(Result::is_ok) {
-        values.splice(..0, holding.mirror().gap_marker().map(|name| (name, None)));
-    }
     let mut offsets = Vec::new();
     for (Change { edits, .. }, verdict) in changes.iter().zip(&verdicts) {
         offsets.push(values.len() as u64);
@@ -324,8 +407,7 @@ fn draft(
         }
     }
     let count = values.len() as u64;
-    let least = (1_000 * unix_ms).max(facts.position.load(Relaxed) + 1);
-    let append = holding.mirror().append(cluster, least, values);
+    let append = append_in(standing.head(), host, holding.mirror(), 1_000 * unix_ms, values)?;
     let first = append.head.position + 1 - count;
     let placed = verdicts.into_iter().zip(offsets);
     Ok((append, placed.map(|(it, offset)| Ok(it?.unwrap_or(first + offset))).collect()))

@@ -3,26 +3,26 @@
 //! So a change that was confirmed in the store's last moment still reaches every player in time.
 
 use std::future::pending;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use surefoot_types::map::ServerId;
 
 use crate::keeper::POLL_EVERY;
-use crate::{Host, Loan, Service};
+use crate::{Head, Host, Loan, Message, Mirror, Service};
 
 const STORE_IS_LATE_AFTER: Duration = Duration::from_millis(40);
 /// With so many in each round, a change reaches eight servers in about three rounds, and a hundred in five.
 const PEERS_ASKED: usize = 3;
 /// That is for a million facts.
 const ALL_WITHIN: Duration = Duration::from_secs(20);
-const NEWS_WITHIN: Duration = Duration::from_secs(2);
+pub const NEWS_WITHIN: Duration = Duration::from_secs(2);
 
 impl<H: Host> Service<H> {
-    /// Borrows whenever there is need. It blocks while it takes a loan, and never returns.
-    pub async fn tend(&self) {
+    /// It blocks while it takes a loan, and never returns.
+    pub async fn keep_borrowing(&self) {
         // A peer that has just died must not hold up the next round.
         let mut loans = FuturesUnordered::new();
         loop {
@@ -44,24 +44,25 @@ impl<H: Host> Service<H> {
 
     /// Borrows from the one of those servers that holds most, if that is more than this one does.
     pub(crate) async fn borrow_from_best(&self, peers: Vec<ServerId>) -> Option<()> {
-        let answers = self.exchange(peers).await;
+        let ask = |peer| async move { Some((self.ask(peer, Message::Ask).await?.held?, peer)) };
         let (theirs, peer) =
-            answers.iter().filter_map(|(peer, it)| Some((it.held?, *peer))).max()?;
+            join_all(peers.into_iter().map(ask)).await.into_iter().flatten().max()?;
         let _one_at_a_time = self.borrowing.try_lock()?;
-        let (ours, limit) = match self.held() {
-            Some(ours) if theirs > ours => (ours, NEWS_WITHIN),
-            // Players keep what they know, rather than learn facts that are known to be old.
-            None if theirs >= self.position.load(Relaxed) => (0, ALL_WITHIN),
+        let limit = match self.held() {
+            Some(ours) if theirs > ours && theirs.term == ours.term => NEWS_WITHIN,
+            // Another term is of another run of the store, and so is lent whole.
+            Some(ours) if theirs > ours => ALL_WITHIN,
+            None if theirs >= self.least_tip() => ALL_WITHIN,
             _ => return None,
         };
-        let loan = self.host.within(limit, self.host.borrow(peer, ours)).await??;
-        let mut holding = self.holding.lock();
-        holding.take_loan(loan, self.vouched.load(Relaxed));
-        self.publish(&mut holding).ok()
+        let loan =
+            self.host.within(limit, self.host.borrow(peer, self.look(Mirror::head))).await??;
+        self.holding.lock().change(|mirror| mirror.take_loan(loan));
+        self.publish(false).ok()
     }
 
     /// The other end of a loan. It blocks.
-    pub fn lend(&self, after: u64) -> Loan {
-        self.holding.lock().mirror().lend_after(after)
+    pub fn lend(&self, theirs: Head) -> Loan {
+        self.look(|mirror| mirror.lend(theirs))
     }
 }

@@ -34,11 +34,14 @@ pub(crate) fn of_refusal(edits: &[Edit], status: StatusCode) -> Option<String> {
 /// follow in order, or their refusal.
 pub(crate) fn find(mirror: &Mirror, edits: &[Edit]) -> Option<Answer<u64>> {
     let refused = |status: StatusCode| {
-        mirror.last_change(&of_refusal(edits, status)?)?;
+        mirror.record(&of_refusal(edits, status)?)?;
         Some(Err(Refusal(
             status,
             "this request was refused when it first came with this key".into(),
         )))
     };
-    mirror.last_change(name(edits)?).map(Ok).or_else(|| PASSING.into_iter().find_map(refused))
+    mirror
+        .record(name(edits)?)
+        .map(|it| Ok(it.revision))
+        .or_else(|| PASSING.into_iter().find_map(refused))
 }

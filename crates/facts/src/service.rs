@@ -1,21 +1,21 @@
 //! What a server's API asks of the facts, and the state that its tasks share.
 
 use std::fmt::Display;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use surefoot_game::SurroundingsLayout;
+use surefoot_game::{SurroundingsLayout, Time};
+use surefoot_types::facts_head::{FactsHead, Tip};
 use surefoot_types::map::ServerId;
-use surefoot_types::store::Run;
 
 use crate::holding::Holding;
 use crate::turns::Turns;
-use crate::{Head, Host, Keeper, Message, Mirror, PassedOn, Record, Seen, Start, Value, receipts};
+use crate::{Host, Keeper, Mirror, PassedOn, Record, Value};
 
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.
@@ -66,8 +66,8 @@ pub(crate) struct Way {
 }
 
 pub(crate) enum Outcome {
-    /// With the head that it left.
-    Made(Vec<Record>, Head),
+    /// The verdict, and the tip that must be confirmed before it is given.
+    Judged(Answer<Vec<Record>>, Option<Tip>),
     PassOn(ServerId, Vec<Edit>),
 }
 
@@ -79,27 +79,19 @@ pub(crate) enum Job {
     Read(Read),
 }
 
-/// One server's facts. Its [`Keeper`] and [`Service::tend`] must run beside it.
+/// One server's facts. Its [`Keeper`], [`Service::keep_borrowing`] and [`Service::follow_head`] must run beside it.
 pub struct Service<H> {
     /// The server.
     pub host: H,
     jobs: Mutex<mpsc::Sender<Job>>,
     pub(crate) holding: Mutex<Holding>,
-    /// How far the store's log is known to have got.
-    pub(crate) position: AtomicU64,
-    /// The position up to which this server has found witnesses.
-    pub(crate) witnessed: futures::lock::Mutex<u64>,
-    /// The furthest that may have been confirmed with its help, as the writer or as a witness.
-    pub(crate) vouched: AtomicU64,
-    /// The position up to which it holds the facts themselves, once it has any for its workers.
-    held: Mutex<Option<u64>>,
-    /// See [`Service::get_informed`].
-    pub(crate) informed_in: Mutex<Option<Run>>,
-    pub(crate) inherited: Option<(Run, u64)>,
-    /// See [`Seen::remembers`].
-    pub(crate) remembers: AtomicBool,
-    /// See [`Service::settle_in`].
-    pub(crate) is_newcomer: AtomicBool,
+    /// The tip of the facts that the workers have, and the tasks that wait for a later one.
+    held: Mutex<(Option<Tip>, Vec<oneshot::Sender<()>>)>,
+    /// The furthest position that this server's shards may have gone by.
+    pub(crate) shown: AtomicU64,
+    pub(crate) head: Mutex<FactsHead>,
+    pub(crate) head_answered_at: futures::lock::Mutex<Time>,
+    pub(crate) confirming: futures::lock::Mutex<()>,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     pub(crate) trouble: Mutex<Option<String>>,
     pub(crate) borrowing: futures::lock::Mutex<()>,
@@ -108,29 +100,27 @@ pub struct Service<H> {
 
 impl<H: Host> Service<H> {
     /// It has no facts until the keeper has started.
-    pub fn new(host: H, layout: SurroundingsLayout, start: Start) -> (Service<H>, Keeper) {
+    pub fn new(host: H, layout: SurroundingsLayout) -> (Service<H>, Keeper) {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
-        let (witnessed, vouched, held, informed_in, trouble, borrowing, turns) = Default::default();
+        let (held, shown, head, head_answered_at, confirming) = Default::default();
+        let (borrowing, turns) = Default::default();
         let service = Service {
             host,
             jobs: jobs.into(),
             holding: Holding::new(layout).into(),
-            position: start.position.into(),
-            witnessed,
-            vouched,
             held,
-            informed_in,
-            inherited: start.inherited,
-            remembers: start.remembers.into(),
-            is_newcomer: start.is_newcomer.into(),
-            trouble,
+            shown,
+            head,
+            head_answered_at,
+            confirming,
+            trouble: Some("this server has yet to check the store".into()).into(),
             borrowing,
             turns,
         };
         (service, Keeper::new(queue))
     }
 
-    /// Returns the facts that were put, once the store has the edits, and it would show if the store lost them.
+    /// Returns the facts that were put, once the store has the edits, and shard 0 has logged that.
     pub async fn change(&self, edits: Vec<Edit>) -> Answer<Vec<Record>> {
         let (writer, expires_unix_ms) = (self.host.writer().await, self.host.deadline_unix_ms());
         self.submit(edits, Way { writer, expires_unix_ms, ..Way::default() }).await
@@ -144,27 +134,15 @@ impl<H: Host> Service<H> {
 
     /// Gives up whatever the store has lost, but only if the edits are made.
     pub async fn accept_loss(&self, edits: Vec<Edit>) -> Answer<Vec<Record>> {
-        let way =
-            Way { accepts_loss: true, writer: None, expires_unix_ms: self.host.deadline_unix_ms() };
-        // This word is for when servers are away. If the store loses it, the doubt only comes back.
-        if edits.iter().all(|it| it.name.starts_with(receipts::PREFIX)) {
-            let made = self.ask(|reply| Job::Change(Change { edits, way, reply })).await;
-            return made.map(|_| Vec::new());
-        }
-        self.submit(edits, way).await
+        let expires_unix_ms = self.host.deadline_unix_ms();
+        self.submit(edits, Way { accepts_loss: true, writer: None, expires_unix_ms }).await
     }
 
     async fn submit(&self, edits: Vec<Edit>, way: Way) -> Answer<Vec<Record>> {
-        let (saved, head) =
-            match self.ask(|reply| Job::Change(Change { edits, way, reply })).await? {
-                Outcome::Made(saved, head) => (saved, head),
-                Outcome::PassOn(writer, edits) => return self.pass_on(writer, edits).await,
-            };
-        self.gather(head.position).await?;
-        // A server that met a later run of the store may have asked the witnesses before they knew.
-        match self.read(|mirror| mirror.head().run).await? == head.run {
-            true => Ok(saved),
-            false => Err(Refusal::unavailable("the store has restarted meanwhile")),
+        match self.queue(|reply| Job::Change(Change { edits, way, reply })).await? {
+            Outcome::Judged(verdict, Some(tip)) => self.confirm(tip).await.and(verdict),
+            Outcome::Judged(verdict, None) => verdict,
+            Outcome::PassOn(writer, edits) => self.pass_on(writer, edits).await,
         }
     }
 
@@ -189,47 +167,69 @@ impl<H: Host> Service<H> {
         };
         let refusal =
             move |why: &anyhow::Error| Refusal::unavailable(format!("this server {lack}: {why:#}"));
-        self.ask(|reply| {
+        self.queue(|reply| {
             Job::Read(Box::new(move |mirror| _ = reply.send(mirror.map(look).map_err(refusal))))
         })
         .await
     }
 
-    /// The other end of [`Host::send`].
-    pub async fn answer(&self, message: Message) -> Option<Seen> {
-        match message {
-            Message::Seen(position) => {
-                self.position.fetch_max(position, Relaxed);
-                self.host.save_soon(position).await;
+    pub(crate) fn look<T>(&self, look: impl FnOnce(&Mirror) -> T) -> T {
+        look(self.holding.lock().mirror())
+    }
+
+    /// The tip of the facts that the workers were last given.
+    pub fn held(&self) -> Option<Tip> {
+        self.held.lock().0
+    }
+
+    pub(crate) async fn await_held(&self, tip: Tip) {
+        loop {
+            let (waiting, published) = oneshot::channel();
+            match &mut *self.held.lock() {
+                (held, _) if *held >= Some(tip) => return,
+                (_, all) => {
+                    all.retain(|it| !it.is_canceled());
+                    all.push(waiting);
+                }
             }
-            Message::Witness(position) => self.witness(position).await?,
-            Message::Turn(word) => self.turns.hear(self.host.now(), word),
+            self.hurry();
+            published.await.ok();
         }
-        Some(self.seen())
     }
 
-    /// How far the facts go that the workers were last given.
-    pub fn held(&self) -> Option<u64> {
-        *self.held.lock()
-    }
-
-    /// The log is known to have got this far. The keeper reads it at once, and doubts a store that has not.
+    /// A shard's steps have gone by the facts at this position, so its next need the same or later ones.
     pub fn hurry_to(&self, position: u64) {
-        self.position.fetch_max(position, Relaxed);
-        if self.held() < Some(position) {
-            self.jobs.lock().try_send(Job::Read(Box::new(|_| {}))).ok();
+        if self.shown.fetch_max(position, Relaxed) < position {
+            self.hurry();
         }
     }
 
-    /// Gives the workers the mirror's facts.
-    pub(crate) fn publish(&self, holding: &mut Holding) -> anyhow::Result<()> {
-        let position = holding.mirror().furthest();
-        self.position.fetch_max(position, Relaxed);
-        *self.held.lock() = Some(position);
+    fn hurry(&self) {
+        self.jobs.lock().try_send(Job::Read(Box::new(|_| {}))).ok();
+    }
+
+    /// The first facts that the workers get must be at least this late, unless the store is believed.
+    pub(crate) fn least_tip(&self) -> Tip {
+        self.head().confirmed.max(self.host.noted().unwrap_or_default())
+    }
+
+    /// Gives the workers the mirror's facts. But players keep what they know, rather than learn facts
+    /// that are known to be old.
+    pub(crate) fn publish(&self, is_believed: bool) -> anyhow::Result<()> {
+        let mut holding = self.holding.lock();
+        let (tip, position) = (holding.mirror().tip(), holding.mirror().head().position);
+        let is_fit = is_believed || self.held().is_some() || tip >= self.least_tip();
+        if !is_fit || holding.mirror().is_torn() {
+            return Ok(());
+        }
+        self.shown.fetch_max(position, Relaxed);
+        if self.held() != Some(tip) {
+            *self.held.lock() = (Some(tip), Vec::new());
+        }
         holding.publish(&self.host)
     }
 
-    async fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {
+    async fn queue<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
         self.jobs.lock().try_send(job(reply)).ok();
         let answer = self.host.within(PATIENCE, answer).await.and_then(Result::ok);

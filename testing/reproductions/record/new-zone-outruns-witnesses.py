@@ -1,8 +1,8 @@
 """new-zone-outruns-witnesses.py BIN_DIR [--control]
 
-Seven servers are in one zone. Three are cut off from etcd, and another is restarted into a second zone. The three confirm a fact by themselves, as
-they are cut off with the store, and die as that goes back. The other four must not believe that store. With --control the restarted server keeps
-its zone. It shows only in some runs. It needs testing/reproductions/record/kit.py, unchanged.
+Seven servers are in one zone. Three are cut off from etcd, and another is restarted into a second zone. The three are asked to put a fact, as
+they are cut off with the store, and die as that goes back. They must refuse, or the other four must not believe that store. With --control the restarted server keeps
+its zone. It needs testing/reproductions/record/kit.py, unchanged.
 """
 
 import time
@@ -28,7 +28,8 @@ def check(c: Cluster, is_control: bool) -> tuple[bool, str]:
     time.sleep(3)
     mend = c.cut([*STALE, STORE], REST)
     is_confirmed = put(c, "door", 10_000)
-    need("the door is confirmed", is_confirmed)
+    if not is_confirmed:
+        return True, "servers that lack both etcd and most of their peers confirm nothing"
     c.kill(*STALE)
     restore = c.kill(STORE, disk="old")
     mend()

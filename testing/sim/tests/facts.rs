@@ -1,45 +1,16 @@
 //! The story `facts`: the real keepers, against a store that goes back.
 
-use surefoot_sim::run_facts;
+use surefoot_sim::{run_facts, sweep};
 
-#[track_caller]
-fn check(bug: &str, seed: u64) {
-    let outcome = run_facts(seed);
-    assert!(outcome.breach.is_none(), "{bug}: {outcome}");
+#[test]
+fn no_change_of_facts_is_half_made_or_lost_in_silence_and_changes_go_on() {
+    let summary = sweep(0..1_000, 1, run_facts);
+    assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+    assert!(summary.facts_confirmed > 50_000);
 }
 
 #[test]
 fn a_seed_gives_the_same_run_again() {
     let [first, again] = [(); 2].map(|()| run_facts(0));
     assert!(first.facts_confirmed > 0 && first.fingerprint == again.fingerprint);
-}
-
-#[test]
-#[should_panic(expected = "new-zone-outruns-witnesses")]
-fn a_new_zone_hides_no_loss() {
-    check("new-zone-outruns-witnesses", 2_326_340);
-}
-
-#[test]
-#[should_panic(expected = "unconfirmed-change-stalls-facts")]
-fn an_unconfirmed_change_stalls_nothing() {
-    check("unconfirmed-change-stalls-facts", 1_775_964);
-}
-
-#[test]
-#[should_panic(expected = "reader-makes-half-a-change")]
-fn a_server_that_has_read_an_unconfirmed_change_makes_no_half_of_it() {
-    check("reader-makes-half-a-change", 829_725);
-}
-
-#[test]
-#[should_panic(expected = "writer-makes-half-a-change")]
-fn nor_does_its_writer_if_the_store_goes_back_twice() {
-    check("writer-makes-half-a-change", 808_495);
-}
-
-#[test]
-#[should_panic(expected = "broke half a change")]
-fn nor_does_a_later_copy() {
-    check("later-copy-makes-half-a-change", 2_386_063);
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
-use surefoot_facts::Mirror;
+use surefoot_facts::{Mirror, PAGE_RECORDS};
 use surefoot_node::store::{Description, Failure};
 use surefoot_server::founding::forgotten_epoch;
 use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
@@ -19,8 +19,6 @@ use crate::{Config, Secrets, Served};
 
 const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
     clone of this cluster has written to that, add --same-history";
-const OTHER_WAY: &str = "nothing was done: the other copy has given up changes of facts, which this \
-    merge could bring back. Let the servers use that copy, and merge the player store into it";
 
 #[derive(Args)]
 pub struct Merge {
@@ -67,7 +65,7 @@ impl Merge {
         let later = later_shards(&ours, &theirs);
         let has_facts = theirs.facts_position > 0;
         let facts = has_facts.then(|| LaterFacts::find(&store, &other, ours.cluster.id));
-        let facts = facts.transpose()?.filter(|it| it.mirror.lost() > 0);
+        let facts = facts.transpose()?.flatten();
         let (has_news, mut given_up) = (!later.is_empty() || facts.is_some(), Vec::new());
         if !has_news && !has_later_era(&ours, &theirs) {
             return say("The other copy has no later write of any shard. Nothing was done.");
@@ -93,9 +91,7 @@ impl Merge {
                  that were given up.",
             );
         }
-        if let Some(facts) = &facts {
-            say(&format!("The other copy has later changes of {} facts.", facts.mirror.lost()))?;
-        }
+        facts.iter().try_for_each(LaterFacts::describe)?;
         if !later.is_empty() {
             say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
             say("The player store takes those shards whole from there, and keeps its others.")?;
@@ -117,7 +113,7 @@ impl Merge {
     }
 }
 
-/// The later revision of each fact in the two copies, as a server would hold them that had run on both.
+/// The other copy's facts, which are to replace the player store's whole.
 struct LaterFacts {
     port: FactsPort,
     cluster: u64,
@@ -125,19 +121,43 @@ struct LaterFacts {
 }
 
 impl LaterFacts {
-    fn find(store: &Client, other: &Client, cluster: u64) -> Result<LaterFacts> {
+    /// `None` unless the other copy's are the later ones.
+    fn find(store: &Client, other: &Client, cluster: u64) -> Result<Option<LaterFacts>> {
         let (mut port, [mut ours, mut theirs]) = (FactsPort::new(store), <[Mirror; 2]>::default());
         let read = FactsPort::new(other).catch_up(cluster, &mut theirs);
         read.context("cannot read the other copy's facts")?;
         port.catch_up(cluster, &mut ours)?;
-        let mut mirror = Mirror::borrowed(ours.may_take_from(&theirs).context(OTHER_WAY)?);
-        port.catch_up(cluster, &mut mirror)?;
-        Ok(LaterFacts { port, cluster, mirror })
+        if !theirs.is_torn() && (ours.is_torn() || theirs.tip() > ours.tip()) {
+            port.catch_up(cluster, &mut theirs)?;
+            return Ok(Some(LaterFacts { port, cluster, mirror: theirs }));
+        }
+        match theirs.count_unknown_to(&ours) {
+            0 => Ok(None),
+            count => say(&format!(
+                "The other copy has values of {count} facts which the player store has gone on \
+                 without. They were never confirmed, or were given up, and stay out."
+            ))
+            .map(|()| None),
+        }
+    }
+
+    fn describe(&self) -> Result<()> {
+        say(
+            "The other copy has later changes of facts. The player store takes all facts from there.",
+        )?;
+        match self.mirror.behind().map_or(0, |ours| ours.count_unknown_to(&self.mirror)) {
+            0 => Ok(()),
+            count => say(&format!(
+                "It gives up its own values of {count} facts, which the other copy has gone on \
+                 without: keep a dump of it."
+            )),
+        }
     }
 
     fn take(mut self) -> Result<()> {
-        while self.mirror.lost() > 0 {
-            match self.port.append(self.mirror.repair(self.cluster)) {
+        while self.mirror.behind().is_some() {
+            let mut all = self.mirror.replacement(self.cluster, PAGE_RECORDS).into_iter();
+            match all.try_for_each(|it| self.port.append(it)) {
                 Err(error) if error.failure == Failure::Superseded => {}
                 outcome => outcome?,
             }

@@ -19,13 +19,14 @@ use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::{Era, Loaded};
 use surefoot_node::events::CarriedEvents;
+use surefoot_node::facts_head::Tip;
 use surefoot_node::incident::Cause;
 use surefoot_node::incident::ReportNumber;
 use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
 use surefoot_node::store::writes::{LastWrites, LostWrites};
 use surefoot_node::store::{Description, Failure, ListedRun, Op, Request, Row, Serial, take_page};
-use surefoot_server::facts::seen;
+use surefoot_server::facts::noted_in;
 use surefoot_server::founding::load_game;
 use surefoot_server::start::devices::{cluster_id, is_of_cluster, of_cluster, worker_id};
 use surefoot_server::start::versions_file::{self, KnownMember};
@@ -344,21 +345,21 @@ fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {
 
 /// The last writes that the `disks` of the `old` cluster, which hold these `shards`, know of.
 fn confirmed_writes(disks: &[PathBuf], old: &Cluster, shards: &[Rescued]) -> Result<LastWrites> {
-    let (mut serials, mut facts_position) = (vec![Serial::default(); old.shards.into()], 0);
+    let (mut serials, mut tip) = (vec![Serial::default(); old.shards.into()], Tip::default());
     for Rescued { shard, stored, .. } in shards {
         *serials.get_mut(usize::from(shard.0)).context(ANOTHER_STORE)? = *stored;
     }
     for data in disks {
-        let noted = seen::noted_in(data, old.id).with_context(|| {
+        let noted = noted_in(data, old.id).with_context(|| {
             format!(
                 "nothing was done: {} cannot tell whether the store has every fact. Copy its \
                  `facts-*.json` again, or move that aside to go by the other disks",
                 data.display()
             )
         });
-        facts_position = facts_position.max(noted?);
+        tip = tip.max(noted?.unwrap_or_default());
     }
-    Ok(LastWrites { serials, facts_position })
+    Ok(LastWrites { serials, facts_position: tip.position })
 }
 
 /// Fails if a store with the `held` writes lacked one that it had confirmed.

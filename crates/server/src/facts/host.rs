@@ -1,6 +1,5 @@
 //! The store, the peers, the coordinator and the workers, as the logic of facts uses them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,11 +8,13 @@ use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use surefoot_facts::{
-    Answer, Append, Fence, Host, Loan, Message, Migration, Page, PassedOn, Record, Refusal, Seen,
-    Unanswered,
+    Answer, Append, Fence, Head, Holds, Host, Loan, Message, Migration, Page, PassedOn, Record,
+    Refusal, Unanswered,
 };
 use surefoot_game::Time;
+use surefoot_node::admin::{Request, Response};
 use surefoot_node::facts::Facts;
+use surefoot_node::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_node::map::ServerId;
 use surefoot_node::store::{Failure, Run};
 use surefoot_service::Failures;
@@ -21,7 +22,8 @@ use surefoot_store::{FactsPort, Silence};
 use tokio::runtime::Handle;
 
 use super::fence::Gate;
-use super::{seen, writer};
+use super::note::Note;
+use super::peers;
 use crate::api::Problem;
 use crate::hub::{Hub, NO_DATE};
 use crate::worker::Control;
@@ -36,8 +38,8 @@ pub const EDITS_PATH: &str = "/internal/v1/facts/edits";
 const MESSAGE_LIFE: Duration = Duration::from_secs(1);
 
 pub struct Server {
-    pub(super) hub: Arc<Hub>,
-    pub(super) saver: seen::Saver,
+    hub: Arc<Hub>,
+    note: Arc<Note>,
     started_at: Instant,
     /// Its calls block the keeper's thread, which alone makes them.
     port: Mutex<FactsPort>,
@@ -48,9 +50,10 @@ pub struct Server {
 
 impl Server {
     pub(super) fn new(hub: &Arc<Hub>) -> Server {
-        let (port, (saver, gate, failures)) = (FactsPort::new(&hub.store), Default::default());
+        let (port, note) = (FactsPort::new(&hub.store), Note::load(hub).into());
+        let (gate, failures) = Default::default();
         let (hub, started_at, silence) = (hub.clone(), Instant::now(), port.silence());
-        Server { hub, saver, started_at, port: port.into(), silence, gate, failures }
+        Server { hub, note, started_at, port: port.into(), silence, gate, failures }
     }
 
     fn post(&self, to: ServerId, path: &str, body: &impl Serialize) -> Option<RequestBuilder> {
@@ -102,11 +105,8 @@ impl Host for Server {
         }
     }
 
-    fn members(&self) -> BTreeMap<ServerId, String> {
-        let hub = &self.hub;
-        hub.coordinator.read(|map| {
-            map.members.values().chain([&hub.me]).map(|it| (it.id, it.zone.clone())).collect()
-        })
+    fn members(&self) -> Vec<ServerId> {
+        self.hub.coordinator.read(|map| map.members.keys().copied().collect())
     }
 
     fn listed_runs(&self) -> Vec<Run> {
@@ -145,22 +145,22 @@ impl Host for Server {
     }
 
     async fn peers_that_are_up(&self) -> Option<Vec<ServerId>> {
-        writer::peers_that_are_up(&self.hub).await
+        peers::that_are_up(&self.hub).await
     }
 
     async fn writer(&self) -> Option<ServerId> {
-        writer::find(&self.hub).await
+        peers::writer(&self.hub).await
     }
 
-    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Seen>> {
+    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Holds>> {
         let call = self.post(to, MESSAGE_PATH, &message);
-        let answer = async { call?.timeout(MESSAGE_LIFE).send().await.ok()?.json().await.ok()? };
+        let answer = async { call?.timeout(MESSAGE_LIFE).send().await.ok()?.json().await.ok() };
         let answer = tokio::spawn(answer);
         async { answer.await.ok()? }
     }
 
-    async fn borrow(&self, from: ServerId, after: u64) -> Option<Loan> {
-        let answer = self.post(from, LOAN_PATH, &after)?.send().await.ok()?;
+    async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan> {
+        let answer = self.post(from, LOAN_PATH, &ours)?.send().await.ok()?;
         postcard::from_bytes(&answer.error_for_status().ok()?.bytes().await.ok()?).ok()
     }
 
@@ -186,12 +186,22 @@ impl Host for Server {
         answer.await.map_err(failed)
     }
 
-    async fn save_soon(&self, position: u64) -> bool {
-        self.saver.save_soon(position).await
+    async fn offer(&self, offer: FactsOffer, patience: Duration) -> Option<FactsHead> {
+        match self.hub.ask(&[Request::FactsHead(offer)], patience).await.pop()? {
+            Ok(Response::FactsHead(head)) => Some(head),
+            _ => None,
+        }
     }
 
-    fn note_informed(&self, run: Run, position: u64) {
-        seen::pass_on(&self.hub, run, position);
+    fn noted(&self) -> Option<Tip> {
+        self.note.tip()
+    }
+
+    async fn note(&self, tip: Tip) {
+        if self.noted() < Some(tip) {
+            let note = self.note.clone();
+            self.hub.for_batches.spawn_blocking(move || note.raise(tip)).await.ok();
+        }
     }
 
     fn migrate(

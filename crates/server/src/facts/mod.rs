@@ -2,8 +2,8 @@
 
 mod fence;
 mod host;
-pub mod seen;
-mod writer;
+mod note;
+mod peers;
 
 use std::sync::{Arc, OnceLock};
 
@@ -13,6 +13,7 @@ use surefoot_facts::{Record, Service, Value};
 use surefoot_game::Region;
 
 pub use self::host::{EDITS_PATH, LOAN_PATH, MESSAGE_PATH, Server};
+pub use self::note::noted_in;
 use crate::api::Fact;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
@@ -39,16 +40,12 @@ impl From<surefoot_facts::Refusal> for Refusal {
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
-/// facts, or the first attempt to read them has failed. See `seen::load` for `is_sealed`.
-pub fn start(hub: &Arc<Hub>, is_sealed: bool, is_newcomer: bool) -> Result<()> {
+/// facts, or the first attempt to read them has failed.
+pub fn start(hub: &Arc<Hub>) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
-    let start = seen::load(hub, is_sealed, is_newcomer);
-    let (facts, mut keeper) = Service::new(Server::new(hub), layout, start);
+    let (facts, mut keeper) = Service::new(Server::new(hub), layout);
     let facts = hub.facts.0.get_or_init(|| facts.into());
     block_on(keeper.start(facts));
-    if is_newcomer {
-        tokio::spawn(seen::settle_in(facts.clone()));
-    }
     for worker in &hub.workers {
         let (facts, mut needed) = (facts.clone(), worker.needs_facts.subscribe());
         tokio::spawn(async move {
@@ -57,8 +54,9 @@ pub fn start(hub: &Arc<Hub>, is_sealed: bool, is_newcomer: bool) -> Result<()> {
             }
         });
     }
-    spawn("facts-seen", facts, seen::keep_saved)?;
-    spawn("facts-peers", facts, |facts| block_on(facts.tend()))?;
+    let follower = facts.clone();
+    tokio::spawn(async move { follower.follow_head().await });
+    spawn("facts-loans", facts, |facts| block_on(facts.keep_borrowing()))?;
     spawn("facts", facts, move |facts| block_on(keeper.run(facts)))
 }
 

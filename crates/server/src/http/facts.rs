@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde::Serialize;
-use surefoot_facts::{Edit, Message, PassedOn, Record, Seen, Value, receipts};
+use surefoot_facts::{Edit, Head, Holds, Message, PassedOn, Record, Value, receipts};
 use surefoot_game::Region;
 use surefoot_game::WorldTime;
 use utoipa::IntoParams;
@@ -122,10 +122,7 @@ pub async fn delete_fact(
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn answer_peer(
-    State(hub): Shared,
-    Json(it): Json<Message>,
-) -> Answer<Json<Option<Seen>>> {
+pub async fn answer_peer(State(hub): Shared, Json(it): Json<Message>) -> Answer<Json<Holds>> {
     Ok(Json(hub.facts.get()?.answer(it).await))
 }
 
@@ -136,9 +133,9 @@ pub async fn passed_on(State(hub): Shared, Json(it): Json<PassedOn>) -> Answer<J
     Ok(Json(hub.facts.get()?.change_for_peer(it).await?))
 }
 
-pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {
+pub async fn lend(State(hub): Shared, Json(theirs): Json<Head>) -> Answer<Vec<u8>> {
     let facts = hub.facts.get()?.clone();
-    let loan = hub.for_batches.spawn_blocking(move || postcard::to_stdvec(&facts.lend(after)));
+    let loan = hub.for_batches.spawn_blocking(move || postcard::to_stdvec(&facts.lend(theirs)));
     loan.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
 }
 

@@ -73,10 +73,11 @@ fn cannot_tell(map: &Map, store: &Description, shard: ShardId) -> bool {
     probe.check(store.run, store.serials[at], store.marks[at]) == Err(Failure::Behind)
 }
 
-/// How far any server has seen the log of facts get, and why this one does not serve them, if it does not.
+/// How far the log of facts is confirmed, and why this server does not serve them, if it does not.
 async fn known_of_facts(hub: &Hub) -> (u64, Option<String>) {
     let Ok(facts) = hub.facts.get() else { return (0, None) };
-    (facts.furthest_known().await, facts.read(|_| ()).await.err().map(|it| it.1))
+    let trouble = facts.read(|_| ()).await.err().map(|it| it.1);
+    (facts.head().confirmed.position, trouble)
 }
 
 /// A new era logs a shard's players out, and without the store they could not log in again. A

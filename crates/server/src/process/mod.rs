@@ -213,7 +213,7 @@ pub fn pass_drain_on() {
 }
 
 /// Sets an environment variable of any program that replaces this process.
-pub fn pass_on(variable: &'static str, value: String) {
+fn pass_on(variable: &'static str, value: String) {
     PASSED_ON.lock().insert(variable, value);
 }
 

@@ -115,12 +115,10 @@ fn join<G: Served>(
         admin: config.admin.advertised(),
         workers: config.advertised_ports(),
     };
-    let has_facts = game.surroundings().is_some_and(|it| it.slots > 0);
-    let is_newcomer = has_facts && crate::facts::seen::arrives(&config, cluster.id, &coordinator);
     // To register voids the disks' seals, so from here a request to stop must wait for new ones.
     let stop = Stop::in_good_order();
     signals::exit_with(1);
-    let (me, is_sealed) = versions.join(|| {
+    let me = versions.join(|| {
         coordinator.register(member.clone(), devices::held_alone(&config), &release.build)
     })?;
 
@@ -160,7 +158,7 @@ fn join<G: Served>(
         hub.drain_for_good();
     }
     let endings = forward_records(&hub);
-    crate::facts::start(&hub, is_sealed, is_newcomer)?;
+    crate::facts::start(&hub)?;
     for (index, (opened, mailbox)) in (0..).zip(opened.into_iter().zip(mailboxes)) {
         let game = (game.clone(), step_cost);
         spawn_worker(&hub, game, index, opened, mailbox, disks.clone())?;

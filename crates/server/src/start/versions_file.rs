@@ -106,8 +106,7 @@ impl VersionsFile {
     }
 
     /// Registers this process by `register`, breaks the last one's seal, and begins the roll call.
-    /// Also returns whether the disk is known to be as the last process left it.
-    pub fn join(&self, register: impl Fn() -> Result<Member>) -> Result<(Member, bool)> {
+    pub fn join(&self, register: impl Fn() -> Result<Member>) -> Result<Member> {
         let mut saved = self.saved.lock();
         let mut me = register()?;
         // The last process may have registered with an old copy of the coordinator.
@@ -121,7 +120,7 @@ impl VersionsFile {
             fs::remove_file(&self.file).with_context(|| self.file.display().to_string())?;
         }
         self.coordinator.begin_roll_call(&me, remembers)?;
-        Ok((me, remembers))
+        Ok(me)
     }
 
     /// Saves soon after each change, and objects if the coordinator ever goes back.

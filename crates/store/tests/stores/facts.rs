@@ -21,11 +21,28 @@ fn change(name: &str, byte: Option<u8>) -> (String, Option<Value>) {
 }
 
 pub fn write(mirror: &mut Mirror, port: &mut FactsPort, at_us: u64, all: &[(&str, Option<u8>)]) {
+    write_in(mirror, port, (1, at_us), all)
+}
+
+pub fn write_in(
+    mirror: &mut Mirror,
+    port: &mut FactsPort,
+    (term, at_us): (u64, u64),
+    all: &[(&str, Option<u8>)],
+) {
     catch_up(mirror, port);
-    let append = mirror.append(CLUSTER, at_us, all.iter().map(|it| change(it.0, it.1)));
+    let append = mirror.append(CLUSTER, term, at_us, all.iter().map(|it| change(it.0, it.1)));
     port.append(append.clone()).unwrap();
-    mirror.take_own(Page { head: append.head, records: append.records });
+    mirror.take(Page { head: append.head, records: append.records });
     catch_up(mirror, port);
+}
+
+/// Does what a server does with a store that may be behind its mirror.
+pub fn replace(mirror: &mut Mirror, port: &mut FactsPort) {
+    catch_up(mirror, port);
+    mirror.replacement(CLUSTER, PAGE_RECORDS).into_iter().for_each(|it| port.append(it).unwrap());
+    catch_up(mirror, port);
+    assert!(mirror.behind().is_none());
 }
 
 pub fn contents(mirror: &Mirror) -> Vec<(&str, u8)> {
@@ -44,7 +61,7 @@ fn only_a_current_mirror_of_the_right_cluster_can_write(port: &mut FactsPort) {
     write(&mut ours, port, 1, &Vec::from_iter(names.iter().map(|it| (&**it, Some(1)))));
     assert_eq!(contents(&fresh_mirror(port)).len(), names.len());
     for (mirror, cluster) in [(&stale, CLUSTER), (&ours, 5)] {
-        let refusal = port.append(mirror.append(cluster, HOUR_US, [change("late", Some(1))]));
+        let refusal = port.append(mirror.append(cluster, 1, HOUR_US, [change("late", Some(1))]));
         assert_eq!(refusal.unwrap_err().failure, Failure::Superseded);
     }
     assert_eq!(port.read(5, 0).unwrap_err().failure, Failure::Foreign);
@@ -58,9 +75,10 @@ fn a_mirror_that_was_long_away_brings_no_deleted_fact_back(port: &mut FactsPort)
     let mut away = fresh_mirror(port);
     write(&mut ours, port, 3 * HOUR_US, &[("gone", None)]);
     write(&mut ours, port, 5 * HOUR_US, &[("new", Some(2))]);
-    assert_eq!(port.read(CLUSTER, 0).unwrap().records.len(), 2);
-    assert_eq!(catch_up(&mut away, port), ["new", "gone"]);
-    assert_eq!((contents(&away), away.lost()), (vec![("kept", 1), ("new", 2)], 0));
+    assert_eq!(port.read(CLUSTER, 0).unwrap().records.len(), 3, "two facts, and the term");
+    assert_eq!(catch_up(&mut away, port), ["gone", "new"]);
+    assert_eq!(contents(&away), [("kept", 1), ("new", 2)]);
+    assert!(away.behind().is_none());
 }
 
 /// `old` stands for the first store, put back to an earlier copy.
@@ -69,14 +87,19 @@ fn a_mirror_mends_a_store_that_went_back(port: &mut FactsPort, old: &mut FactsPo
     write(&mut ours, port, 6 * HOUR_US, &[("kept", Some(3)), ("deleted", None)]);
     let mut restarted = Mirror::default();
     write(&mut restarted, old, HOUR_US, &[("kept", Some(1)), ("deleted", Some(1))]);
-    write(&mut restarted, old, 6 * HOUR_US + 9, &[("since", Some(4))]);
-    assert_eq!((catch_up(&mut ours, old), ours.lost()), (vec!["since".into()], 3));
-    write(&mut ours, old, 6 * HOUR_US + 10, &[]);
+    assert!(catch_up(&mut ours, old).is_empty() && ours.behind().is_some());
+    replace(&mut ours, old);
     catch_up(&mut restarted, old);
     for mirror in [ours, restarted, fresh_mirror(old)] {
-        assert_eq!(contents(&mirror), [("kept", 3), ("new", 2), ("since", 4)]);
-        assert_eq!(mirror.lost(), 0);
+        assert_eq!(contents(&mirror), [("kept", 3), ("new", 2)]);
+        assert!(mirror.behind().is_none());
     }
+}
+
+fn borrowed(lender: &Mirror) -> Mirror {
+    let mut borrower = Mirror::default();
+    borrower.take_loan(lender.lend(borrower.head()));
+    borrower
 }
 
 #[test]
@@ -91,9 +114,9 @@ fn a_store_that_went_back_by_hours_brings_no_deleted_fact_back() {
     }
     write(&mut ours, &mut port, 2 * HOUR_US, &[("gone", None)]);
     write(&mut ours, &mut port, 4 * HOUR_US, &[("new", Some(2))]);
-    let mut borrower = Mirror::borrowed(ours.lend());
+    let mut borrower = borrowed(&ours);
     catch_up(&mut borrower, &mut old);
-    write(&mut ours, &mut old, 5 * HOUR_US, &[]);
+    replace(&mut ours, &mut old);
     for mirror in [ours, borrower, fresh_mirror(&mut old)] {
         assert_eq!(contents(&mirror), [("kept", 1), ("new", 2)]);
     }
@@ -113,18 +136,14 @@ fn a_repair_hides_no_later_change_and_a_loan_brings_that() {
     let mut behind = fresh_mirror(&mut port);
     write(&mut writer, &mut port, 4 * HOUR_US + 9, &[("gone", None)]);
 
-    catch_up(&mut behind, &mut old);
-    old.append(behind.repair(CLUSTER)).unwrap();
-    catch_up(&mut behind, &mut old);
-    assert!(behind.lost() == 0 && behind.furthest() < writer.furthest());
+    replace(&mut behind, &mut old);
+    assert!(fresh_mirror(&mut old).tip() < writer.tip());
 
-    assert_eq!(behind.take_loan(writer.lend_after(behind.furthest())), ["gone"]);
-    old.append(behind.repair(CLUSTER)).unwrap();
-    assert!(
-        long_away.take_loan(writer.lend_after(long_away.furthest())).contains(&"purged".into())
-    );
+    assert!(behind.take_loan(writer.lend(behind.head())).contains(&"gone".into()));
+    replace(&mut behind, &mut old);
+    assert!(long_away.take_loan(writer.lend(long_away.head())).contains(&"purged".into()));
     for mirror in [behind, long_away, fresh_mirror(&mut old)] {
-        assert_eq!((contents(&mirror), mirror.furthest()), (vec![("kept", 1)], writer.furthest()));
+        assert_eq!((contents(&mirror), mirror.tip()), (vec![("kept", 1)], writer.tip()));
     }
 }
 
@@ -158,11 +177,11 @@ fn a_mirror_shows_no_half_of_a_reading_and_misses_no_deletion_that_is_purged_dur
     let (_store, mut port, mut writer) = large_world();
     let mut reader = Mirror::default();
     reader.take(port.read(CLUSTER, 0).unwrap());
-    assert_eq!(contents(&Mirror::borrowed(reader.lend())).len(), 0);
+    assert_eq!(contents(&borrowed(&reader)).len(), 0);
     write(&mut writer, &mut port, HOUR_US, &[("0", None)]);
     write(&mut writer, &mut port, 3 * HOUR_US, &[("new", Some(2))]);
     catch_up(&mut reader, &mut port);
-    assert!(reader.lost() == 0 && contents(&reader) == contents(&writer));
+    assert!(reader.behind().is_none() && contents(&reader) == contents(&writer));
 }
 
 fn keeps_facts(stores: [Client; 2]) {

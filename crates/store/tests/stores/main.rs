@@ -4,7 +4,7 @@ mod contract;
 mod database;
 mod embedded;
 mod facts;
-mod facts_given_up;
+mod facts_copies;
 mod failovers;
 mod operator;
 mod postgres;

@@ -227,3 +227,23 @@ fn a_new_cluster_on_the_postgres_of_5205a21d_gets_the_unread_events_of_its_disks
     wait_for_events(&studio.serve(server), &expected.events);
     wait_until("the table is gone, so that any dump restores", || !has_table());
 }
+
+/// That build had no head in shard 0, so only the disks can tell.
+#[test]
+fn an_upgrade_from_5205a21d_notices_that_the_store_lacks_a_fact_which_its_disks_have_noted() {
+    let (mut studio, expected) = unpacked("5205a21d-puck-embedded");
+    for id in 1..SERVERS {
+        let note = studio.path(&format!("data-{id}/facts-6ece933354cf0d92.json"));
+        let position: u64 = fs::read_to_string(&note).unwrap().trim().parse().unwrap();
+        fs::write(note, format!("{:20}\n", position + 1)).unwrap();
+    }
+    studio.start(server, SERVERS);
+    let admin = studio.client_of(0);
+    wait_until("the loss is noticed", || match admin.facts() {
+        Ok(facts) => panic!("it gives {facts:?}"),
+        Err(why) => why.to_string().contains("has lost confirmed changes of facts, which"),
+    });
+    wait_until("the loss is accepted", || admin.accept_loss_of_facts().is_ok());
+    wait_until("facts are given", || admin.facts().is_ok());
+    assert_eq!(admin.facts().unwrap().len(), expected.facts.len());
+}

@@ -4,6 +4,8 @@
 #[expect(dead_code, reason = "these tests compile no C, and run no trial")]
 mod studio;
 
+#[path = "world/confirming.rs"]
+mod confirming;
 #[path = "world/late_copies.rs"]
 mod late_copies;
 #[path = "world/losses.rs"]
@@ -16,8 +18,6 @@ mod refusals;
 mod revisions;
 #[path = "world/unread_events.rs"]
 mod unread_events;
-#[path = "world/witnesses.rs"]
-mod witnesses;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -290,21 +290,19 @@ fn are_renewed(facts: &[Fact], old: &[Fact]) -> bool {
 }
 
 #[test]
-fn three_disks_know_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
+fn two_disks_know_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
     let mut studio = Studio::new();
     studio.serve(server);
-    // Its witnesses are the next two servers.
     let admin = studio.client_of(0);
-    let noted =
-        |id| std::fs::read_to_string(note_of(&studio, id)?).ok()?.trim().parse::<u64>().ok();
-    let prompt = (0..100).filter_map(|from| {
-        let began = Instant::now();
+    let noted = |id| {
+        let text = std::fs::read(note_of(&studio, id)?).ok()?;
+        serde_json::from_slice(&text).ok().map(|[_term, position]: [u64; 2]| position)
+    };
+    for from in 0..20 {
         let saved = admin.change_facts([door("door", OpenDoor::region(), WorldTime(from))]);
-        // A server waits no longer than this for a disk.
-        (began.elapsed() < Duration::from_millis(200)).then_some(saved.unwrap()[0].revision)
-    });
-    let checked = prompt.inspect(|revision| assert_eq!([0, 1, 2].map(noted), [Some(*revision); 3]));
-    assert_eq!(checked.take(5).count(), 5);
+        let revision = saved.unwrap()[0].revision;
+        assert!((0..4).filter(|id| noted(*id) == Some(revision)).count() >= 2);
+    }
 }
 
 #[test]
@@ -442,7 +440,7 @@ fn lose_a_deletion(choose: fn(&mut Studio) -> usize) {
     let count = |client: &AdminClient| client.facts().ok().map(|it| it.len());
     wait_until("every server has read it", || clients.iter().all(|it| count(it) == Some(2)));
 
-    // Server 3 is no witness of server 0's changes, and is the first to meet the old store.
+    // Server 3 misses the deletion, and is the first to meet the old store.
     studio.signal(3, "STOP");
     clients[0].change_facts([("gone".into(), None)]).unwrap();
     studio.kill_store();

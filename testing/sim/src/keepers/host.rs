@@ -1,7 +1,6 @@
 //! A simulated server, as the logic of facts sees it.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +8,17 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::channel::oneshot;
 use surefoot_facts::{
-    Answer, Append, Fence, Host, Loan, Message, Migration, Page, PassedOn, Record, Seen, Service,
-    Unanswered,
+    Answer, Append, Fence, Head, Holds, Host, Loan, Message, Migration, Page, PassedOn, Record,
+    Service, Unanswered,
 };
 use surefoot_game::Time;
 use surefoot_node::facts::Facts;
+use surefoot_node::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_node::map::ServerId;
 use surefoot_node::store::Run;
 
 use super::backend::listing_of;
-use super::store::Log;
+use super::store::{Log, NAMES_IN_A_TRANSACTION};
 use super::{COORDINATOR, STORE, Scene, end_of};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -42,7 +42,8 @@ impl Machine {
         let scene = &self.scene;
         self.waiting_since.set(Some(scene.now()));
         scene.travel().await;
-        let done = self.reaches_store().then(|| act(&mut scene.store.borrow_mut().log));
+        let done =
+            self.reaches_store().then(|| act(scene.store.borrow_mut().log_for(end_of(self.id))));
         scene.travel().await;
         let done = done.filter(|_| self.reaches_store() && !scene.has_mishap());
         if done.is_none() {
@@ -116,8 +117,8 @@ impl Host for Machine {
         trouble.inspect(|why| tracing::debug!("server {}: {why}", self.id.0));
     }
 
-    fn members(&self) -> BTreeMap<ServerId, String> {
-        self.scene.server(self.id).map.members.clone()
+    fn members(&self) -> Vec<ServerId> {
+        self.scene.server(self.id).map.members.keys().copied().collect()
     }
 
     fn listed_runs(&self) -> Vec<Run> {
@@ -140,10 +141,10 @@ impl Host for Machine {
 
     async fn append(&self, append: Append) -> Result<bool> {
         if self.scene.has_mishap() {
-            let scene = self.scene.clone();
+            let (scene, me) = (self.scene.clone(), end_of(self.id));
             self.scene.tasks.spawn(None, async move {
                 scene.sleep_millis(1..=4_000).await;
-                scene.store.borrow_mut().log.append(append);
+                scene.store.borrow_mut().log_for(me).append(append);
             });
             self.scene.sleep_millis(1..=1_000).await;
             bail!("the store does not answer");
@@ -159,8 +160,12 @@ impl Host for Machine {
         self.waiting_since.get().map_or(Duration::ZERO, |since| self.now() - since)
     }
 
+    fn names_in_a_transaction(&self) -> usize {
+        NAMES_IN_A_TRANSACTION
+    }
+
     async fn peers_that_are_up(&self) -> Option<Vec<ServerId>> {
-        let (mut peers, zones) = (self.up(), self.members());
+        let (mut peers, zones) = (self.up(), self.scene.server(self.id).map.members.clone());
         peers.retain(|it| *it != self.id);
         peers.sort_by_key(|it| (zones[it] == zones[&self.id], *it < self.id));
         Some(peers)
@@ -170,13 +175,12 @@ impl Host for Machine {
         self.up().first().copied().filter(|it| *it != self.id)
     }
 
-    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Seen>> {
-        let answer = self.call(to, async move |it| it.answer(message).await);
-        async { answer.await? }
+    fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Holds>> {
+        self.call(to, async move |it| it.answer(message).await)
     }
 
-    async fn borrow(&self, from: ServerId, after: u64) -> Option<Loan> {
-        self.call(from, async move |it| it.lend(after)).await
+    async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan> {
+        self.call(from, async move |it| it.lend(ours)).await
     }
 
     async fn pass_on(
@@ -188,15 +192,31 @@ impl Host for Machine {
         answer.ok_or(Unanswered { why: "the connection broke".into(), may_arrive: true })
     }
 
-    async fn save_soon(&self, position: u64) -> bool {
-        if self.scene.server(self.id).disk.position < position {
-            self.scene.travel().await;
-            self.scene.save(self.id);
+    async fn offer(&self, offer: FactsOffer, _: Duration) -> Option<FactsHead> {
+        loop {
+            let leader = self.scene.shard.borrow().leader;
+            if let Some(leader) = leader {
+                let answer =
+                    self.call(leader, async move |it| it.host.scene.take_offer(leader, offer));
+                if let Some(Some(Some(head))) = self.within(DOWN_AFTER, answer).await {
+                    return Some(head);
+                }
+            }
+            self.sleep(Duration::from_millis(25)).await;
         }
-        true
     }
 
-    fn note_informed(&self, _: Run, _: u64) {}
+    fn noted(&self) -> Option<Tip> {
+        self.scene.server(self.id).noted
+    }
+
+    async fn note(&self, tip: Tip) {
+        if self.noted() < Some(tip) {
+            self.scene.travel().await;
+            let mut server = self.scene.server(self.id);
+            server.noted = server.noted.max(Some(tip).filter(|_| server.disk_failures == 0));
+        }
+    }
 
     fn migrate(
         &self,
@@ -215,7 +235,9 @@ impl Host for Machine {
         tracing::debug!("server {} publishes {} {listing:?}", self.id.0, facts.position);
         let verdict = self.scene.judge.borrow().check_whole(&listing);
         self.scene.note(verdict, &format!("server {} gives its workers", self.id.0));
-        self.scene.server(self.id).published = Some(facts);
-        self.scene.note_held(self.id);
+        self.scene.shown.update(|it| it.max(facts.position));
+        let mut server = self.scene.server(self.id);
+        let held = server.process.as_ref().and_then(|it| it.held());
+        (server.published, server.has_held) = (Some(facts), server.has_held.max(held));
     }
 }

@@ -30,6 +30,8 @@ pub(super) struct Judge {
     answers: BTreeMap<usize, (Time, bool)>,
     /// An operator may have given up the answers to changes that were asked for before this.
     pub given_up_before: Time,
+    /// While two copies of the store are in use, a server may list the facts of the wrong one.
+    pub lists_may_be_old: bool,
     pub confirmed: u64,
 }
 
@@ -46,6 +48,11 @@ impl Judge {
             true => Ok(()),
             false => Err(("one answer", format!("change {change} was both confirmed and refused"))),
         }
+    }
+
+    pub fn end_round(&mut self, now: Time) {
+        self.lists_may_be_old = false;
+        self.given_up_before = self.given_up_before.min(now);
     }
 
     fn is_given_up(&self, change: usize) -> bool {
@@ -76,6 +83,9 @@ impl Judge {
 
     /// Whether a listing bears out every answer that was given before it was asked for.
     pub fn check_answers(&self, asked_at: Time, listing: &Listing) -> Verdict {
+        if self.lists_may_be_old {
+            return Ok(());
+        }
         let mut is_made = vec![false; self.changes.len()];
         for &fact in listing.keys().filter(|it| *it % GROUP < 2) {
             self.history(listing, fact).into_iter().for_each(|it| is_made[it] = true);

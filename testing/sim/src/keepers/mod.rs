@@ -1,7 +1,7 @@
 //! The story `facts`: a backend changes facts while servers and the store fail.
 //!
-//! Each server runs the real [`Service`] and its keeper. Workers are left out, so that a seed takes
-//! milliseconds: what they would be given is judged instead. A run has rounds of faults, and after each,
+//! Each server runs the real [`Service`] and its keeper. Workers are left out, so that a seed is quick:
+//! what they would be given is judged instead, and shard 0 is a model. A run has rounds of faults, and after each,
 //! every server must give and change facts again by itself, unless a confirmed change may be lost.
 
 mod backend;
@@ -9,6 +9,8 @@ mod executor;
 mod host;
 mod judge;
 mod nemesis;
+mod operator;
+mod shard;
 mod store;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -22,17 +24,19 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use strum::VariantArray;
-use surefoot_facts::{Service, Start};
+use surefoot_facts::Service;
 use surefoot_game::{SurroundingsLayout, Time};
 use surefoot_node::facts::Facts;
+use surefoot_node::facts_head::Tip;
 use surefoot_node::map::ServerId;
 use surefoot_node::store::Run;
 
-use self::backend::{MOST_GROUPS, listing_of};
+use self::backend::MOST_GROUPS;
 use self::executor::Executor;
 use self::host::Machine;
 use self::judge::{Judge, Verdict};
 use self::nemesis::Fault;
+use self::shard::Shard;
 use self::store::Store;
 use crate::rng::Rng;
 use crate::{Breach, Outcome};
@@ -43,10 +47,6 @@ const STORE: Ends = 1 << 14;
 const COORDINATOR: Ends = 1 << 15;
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(50);
-/// After the last fault has ended.
-const SERVED_WITHIN: Duration = Duration::from_secs(5);
-/// After that, every server's workers have the last change.
-const LEARNT_WITHIN: Duration = Duration::from_millis(200);
 
 fn end_of(server: ServerId) -> Ends {
     1 << server.0
@@ -99,31 +99,26 @@ struct Map {
 }
 
 #[derive(Default)]
-struct Disk {
-    position: u64,
-    is_sealed: bool,
-    has_forgotten: bool,
-    is_newcomers: bool,
-}
-
-#[derive(Default)]
 struct Server {
     zone: u16,
     date_ahead_ms: u64,
-    disk: Disk,
+    /// What its disk holds.
+    noted: Option<Tip>,
+    disk_failures: u32,
     process: Option<Rc<Service<Machine>>>,
     /// Whether its process answers, which it does only once its keeper has started.
     is_listening: bool,
     map: Map,
     heard: BTreeMap<ServerId, Time>,
     published: Option<Arc<Facts>>,
-    /// The furthest that any of its processes has held, since a loss was last accepted.
-    has_held: Option<u64>,
+    /// The furthest that any of its processes has held.
+    has_held: Option<Tip>,
 }
 
 impl Server {
     fn new(zone: u16, rng: &mut Rng) -> Server {
-        Server { zone, date_ahead_ms: rng.within(0..20), ..Server::default() }
+        let (date_ahead_ms, noted) = (rng.within(0..20), Some(Tip::default()));
+        Server { zone, date_ahead_ms, noted, ..Server::default() }
     }
 }
 
@@ -134,7 +129,10 @@ struct Scene {
     servers: RefCell<Vec<Server>>,
     map: RefCell<Map>,
     store: RefCell<Store>,
+    shard: RefCell<Shard>,
     cuts: RefCell<Vec<(Ends, Ends)>>,
+    /// The furthest position that any worker has been given.
+    shown: Cell<u64>,
     has_lost_disk: Cell<bool>,
     /// Between rounds, the backend rests, and no call fails by itself.
     is_quiet: Cell<bool>,
@@ -151,7 +149,7 @@ pub(crate) fn run(mut outcome: Outcome) -> Outcome {
     let servers =
         Vec::from_iter((0..plan.servers).map(|it| Server::new(it % plan.zones, &mut rng)));
     let (tasks, map, store, cuts, has_lost_disk, is_quiet, is_over) = Default::default();
-    let (judge, fingerprint) = Default::default();
+    let (shown, judge, fingerprint) = Default::default();
     let scene = Rc::new(Scene {
         plan,
         tasks,
@@ -159,7 +157,9 @@ pub(crate) fn run(mut outcome: Outcome) -> Outcome {
         servers: servers.into(),
         map,
         store,
+        shard: Shard::founded().into(),
         cuts,
+        shown,
         has_lost_disk,
         is_quiet,
         is_over,
@@ -227,100 +227,31 @@ impl Scene {
         self.log("the last fault has ended".into());
     }
 
-    async fn settle(&self) -> Verdict {
-        if let Err(trouble) = self.await_progress().await {
-            if !self.may_have_lost() {
-                return Err(("a stall", format!("no confirmed change is lost, and yet {trouble}")));
-            }
-            self.accept_loss().await;
-            self.await_progress().await.map_err(|it| ("a stall", format!("even now, {it}")))?;
-        }
-        let last_confirmed = self.now();
-        self.tasks.sleep(LEARNT_WITHIN).await;
-        for id in self.ids() {
-            let listing = self.server(id).published.as_deref().map(listing_of).unwrap_or_default();
-            let verdict = self.judge.borrow().check_answers(last_confirmed, &listing);
-            self.note(verdict, &format!("server {} has given its workers", id.0));
-        }
-        Ok(())
-    }
-
-    /// Waits until a change has been confirmed through each server.
-    async fn await_progress(&self) -> Result<(), String> {
-        for id in self.ids() {
-            let mut deadline = self.now() + SERVED_WITHIN;
-            loop {
-                match self.change([id; 2]).await {
-                    Some(true) => break,
-                    // It has lost to a change of the round, and that is progress too.
-                    Some(false) => deadline += Duration::from_millis(100),
-                    None => {}
-                }
-                if self.now() > deadline {
-                    let why = self.process(id).and_then(|it| it.trouble());
-                    return Err(format!("server {} confirms no change: {why:?}", id.0));
-                }
-                self.tasks.sleep(Duration::from_millis(200)).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// A change can have been confirmed only if two servers have held it.
-    fn may_have_lost(&self) -> bool {
-        let servers = self.servers.borrow();
-        let mut ever = Vec::from_iter(servers.iter().map(|it| it.has_held));
-        ever.sort();
-        servers.iter().filter_map(|it| it.process.as_ref()?.held()).max() < ever[ever.len() - 2]
-    }
-
-    fn note_held(&self, id: ServerId) {
-        let mut server = self.server(id);
-        server.has_held = server.has_held.max(server.process.as_ref().and_then(|it| it.held()));
-    }
-
-    async fn accept_loss(&self) {
-        self.log("the operator accepts the loss".into());
-        self.outcome.borrow_mut().losses_accepted += 1;
-        self.judge.borrow_mut().given_up_before = Time(u64::MAX);
-        self.ask(self.any_server(), async |it| it.accept_loss(Vec::new()).await).await;
-        self.judge.borrow_mut().given_up_before = self.now();
-        self.servers.borrow_mut().iter_mut().for_each(|it| it.has_held = None);
-    }
-
-    /// Passes on who is up, and the coordinator's news. It also stands in for the servers' slower chores.
+    /// Passes on who is up, and the coordinator's news.
     async fn gossip(self: Rc<Self>) {
         loop {
             let mut awake = self.ids();
-            awake.retain(|it| self.server(*it).process.is_some() && !self.tasks.is_paused(*it));
+            awake.retain(|it| self.is_awake(*it));
+            self.tend_shard();
             for &id in &awake {
                 let heard = awake.iter().filter(|it| self.reaches(end_of(id), end_of(**it)));
                 self.server(id).heard.extend(heard.map(|it| (*it, self.now())));
-                if self.rng.borrow_mut().chance(0.25) {
-                    self.save(id);
-                }
                 if self.reaches(end_of(id), COORDINATOR) {
-                    let (mut map, store) = (self.map.borrow_mut(), self.store.borrow());
+                    let (mut map, mut store) = (self.map.borrow_mut(), self.store.borrow_mut());
                     if *map != self.server(id).map {
                         self.server(id).map = map.clone();
                     }
-                    let is_new = map.runs.last() != Some(&store.log.head.run);
+                    let run = store.log_for(end_of(id)).head.run;
+                    // Servers that use different stores list them in turn.
+                    let is_due = store.fork.is_none() || self.rng.borrow_mut().chance(0.02);
+                    let is_new = map.runs.last() != Some(&run) && is_due;
                     if is_new && store.outages == 0 && self.reaches(end_of(id), STORE) {
-                        map.runs.push(store.log.head.run);
+                        map.runs.push(run);
                     }
                 }
             }
             self.tasks.sleep(GOSSIP_EVERY).await;
         }
-    }
-
-    fn save(&self, id: ServerId) {
-        let mut server = self.server(id);
-        let Some((remembers, position)) = server.process.as_ref().map(|it| it.to_note()) else {
-            return;
-        };
-        server.disk.position = position;
-        server.disk.has_forgotten &= !remembers;
     }
 
     /// Starts a server as soon as it reaches the coordinator, unless it runs.
@@ -333,42 +264,25 @@ impl Scene {
         }
         self.log(format!("server {} starts", id.0));
         let (mut server, mut map) = (self.server(id), self.map.borrow_mut());
-        let is_new = map.members.insert(id, server.zone.to_string()).is_none();
-        let disk = &mut server.disk;
-        disk.is_newcomers |= is_new && self.now() > Time(0);
-        disk.has_forgotten |= !std::mem::take(&mut disk.is_sealed);
-        let (position, remembers) = (disk.position, !disk.has_forgotten);
-        let is_newcomer = disk.is_newcomers;
-        let start = Start { position, remembers, is_newcomer, inherited: None };
+        map.members.insert(id, server.zone.to_string());
         let layout =
             SurroundingsLayout { offset: 0, slots: 1, fact_bytes: 4, parse_fact: |_| Ok(vec![]) };
         let machine = Machine { scene: self.clone(), id, waiting_since: Cell::default() };
-        let (facts, mut keeper) = Service::new(machine, layout, start);
+        let (facts, mut keeper) = Service::new(machine, layout);
         let (facts, scene) = (Rc::new(facts), self.clone());
         (server.process, server.map) = (Some(facts.clone()), map.clone());
         self.tasks.spawn(Some(id), async move {
             keeper.start(&facts).await;
             scene.server(id).is_listening = true;
-            let settle_in = async {
-                if is_newcomer {
-                    facts.settle_in().await;
-                    scene.server(id).disk.is_newcomers = false;
-                }
-            };
-            futures::future::join3(keeper.run(&facts), facts.tend(), settle_in).await;
+            futures::future::join3(keeper.run(&facts), facts.keep_borrowing(), facts.follow_head())
+                .await;
         });
-    }
-
-    fn stop(&self, id: ServerId) {
-        if self.server(id).process.is_some() {
-            self.server(id).disk.is_sealed = true;
-            self.end(id);
-        }
     }
 
     fn crash(&self, id: ServerId) {
         if self.server(id).process.is_some() {
             self.log(format!("server {} crashes", id.0));
+            self.shard.borrow_mut().lose(id);
             self.end(id);
         }
     }
@@ -399,6 +313,10 @@ impl Scene {
     fn process(&self, id: ServerId) -> Option<Rc<Service<Machine>>> {
         let server = self.server(id);
         server.process.clone().filter(|_| server.is_listening)
+    }
+
+    fn is_awake(&self, id: ServerId) -> bool {
+        self.server(id).process.is_some() && !self.tasks.is_paused(id)
     }
 
     fn reaches(&self, from: Ends, to: Ends) -> bool {

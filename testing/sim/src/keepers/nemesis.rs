@@ -16,6 +16,8 @@ pub(super) enum Fault {
     Crash,
     /// At most one in a round.
     LoseDisk,
+    CrashAll,
+    BreakDisk,
     Pause,
     /// A server stops in order, and starts in any zone.
     ChangeZone,
@@ -28,6 +30,10 @@ pub(super) enum Fault {
     CutOffWithStore,
     RestartStore,
     PutStoreBack,
+    /// Some servers go on with the store as it was, and the others with a copy. Either may be kept.
+    SplitStore,
+    /// The operator does not wait for the faults to end.
+    AcceptLosses,
 }
 
 impl Scene {
@@ -39,8 +45,25 @@ impl Scene {
             Fault::LoseDisk => {
                 self.crash(one);
                 self.log(format!("server {} loses its disk", one.0));
-                self.server(one).disk = Default::default();
+                self.server(one).noted = None;
                 self.crash_for_a_while(end_of(one)).await
+            }
+            Fault::CrashAll => {
+                let goes_back = self.rng.borrow_mut().chance(0.5);
+                let back = self.restart_store(goes_back.then(|| self.earlier_copy()));
+                join(self.crash_for_a_while(self.ends_of_all()), back).await;
+            }
+            Fault::BreakDisk => {
+                self.log(format!("the disk of server {} fails", one.0));
+                self.server(one).disk_failures += 1;
+                self.sleep_millis(100..=6_000).await;
+                self.server(one).disk_failures -= 1;
+            }
+            Fault::SplitStore if self.store.borrow().fork.is_some() => {}
+            Fault::SplitStore => self.split_store(some).await,
+            Fault::AcceptLosses => {
+                self.salvage_shard();
+                self.accept_loss().await
             }
             Fault::Pause => {
                 let span = self.rng.borrow_mut().any_scale_millis(32..=4_000);
@@ -51,7 +74,7 @@ impl Scene {
             Fault::ChangeZone => {
                 let zone = self.rng.borrow_mut().within(0..3);
                 self.log(format!("server {} stops, and moves to zone {zone}", one.0));
-                self.stop(one);
+                self.end(one);
                 self.server(one).zone = zone;
                 self.start(one).await
             }
@@ -91,6 +114,25 @@ impl Scene {
             }
             _ => {}
         }
+    }
+
+    async fn split_store(&self, some: Ends) {
+        self.log(format!(
+            "{} go on with the store, and the others with a copy",
+            self.describe(some)
+        ));
+        self.judge.borrow_mut().lists_may_be_old = true;
+        let old = self.store.borrow().log.clone();
+        self.store.borrow_mut().fork = Some((some, old));
+        self.restart_store(None).await;
+        self.sleep_millis(200..=4_000).await;
+        let (keeps_old, store) = (self.rng.borrow_mut().chance(0.3), &mut *self.store.borrow_mut());
+        let (_, mut dropped) = store.fork.take().expect("there is one split at a time");
+        if keeps_old {
+            std::mem::swap(&mut store.log, &mut dropped);
+        }
+        store.copies.push(dropped);
+        self.log(format!("all go on with the {} store", if keeps_old { "old" } else { "new" }));
     }
 
     fn ends_of_all(&self) -> Ends {
@@ -146,7 +188,7 @@ impl Scene {
         self.store.borrow().copies[nth].clone()
     }
 
-    async fn restart_store(&self, copy: Option<Log>) {
+    pub async fn restart_store(&self, copy: Option<Log>) {
         self.log(match &copy {
             Some(it) => format!("the store comes back as a copy that ends at {}", it.head.position),
             None => "the store restarts".into(),

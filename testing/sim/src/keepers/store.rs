@@ -2,7 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use surefoot_facts::{Append, Head, PAGE_RECORDS, Page, Record};
+use surefoot_facts::{Append, Head, Mirror, PAGE_RECORDS, Page, Record};
+
+use super::Ends;
+
+/// It is small, so that most replacements can be torn.
+pub(super) const NAMES_IN_A_TRANSACTION: usize = 8;
 
 #[derive(Clone, Default)]
 pub(super) struct Log {
@@ -14,6 +19,19 @@ impl Log {
     pub fn read(&self, after: u64) -> Page {
         let records = self.records.range(after + 1..).take(PAGE_RECORDS);
         Page { head: self.head, records: records.map(|(at, it)| (*at, it.clone())).collect() }
+    }
+
+    pub fn catch_up(&self, mirror: &mut Mirror) {
+        mirror.take(self.read(mirror.position()));
+        while !mirror.is_current() {
+            mirror.take(self.read(mirror.position()));
+        }
+    }
+
+    pub fn mirror(&self) -> Mirror {
+        let mut mirror = Mirror::default();
+        self.catch_up(&mut mirror);
+        mirror
     }
 
     pub fn append(&mut self, Append { expected, head, records, removed, .. }: Append) -> bool {
@@ -35,4 +53,15 @@ pub(super) struct Store {
     pub copies: Vec<Log>,
     /// How many faults keep it away.
     pub outages: u32,
+    /// Another copy that runs too, and the servers that use it.
+    pub fork: Option<(Ends, Log)>,
+}
+
+impl Store {
+    pub fn log_for(&mut self, server: Ends) -> &mut Log {
+        match &mut self.fork {
+            Some((users, log)) if *users & server != 0 => log,
+            _ => &mut self.log,
+        }
+    }
 }

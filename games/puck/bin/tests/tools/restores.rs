@@ -99,9 +99,10 @@ fn a_restore_whose_facts_could_not_be_confirmed_changes_nothing(mut site: Site) 
         site.studio.signal(id, "TERM");
         wait_until("the others serve", || up() == Some(id.into()));
     }
+    site.studio.signal(1, "KILL");
     let (era, said) = (site.era(), site.cli("restore saved", 1));
     assert_eq!((site.era(), site.doors()), (era, doors([("gate", 1, 2)])));
-    assert!(said.contains("nothing was done") && said.contains("too few servers"), "{said}");
+    assert!(said.contains("nothing was done") && said.contains("no leader answered"), "{said}");
 }
 
 fn more_facts_than_one_request_takes_can_have_changed_places(site: Site) {

@@ -37,16 +37,26 @@ fn servers_in_doubt_put_back_what_they_hold_so_that_an_accepted_loss_spares_it()
     studio.start_store(server);
     wait_until("another is confirmed", || admin.change_facts(at("second")).is_ok());
     wait_until("all have read it", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
-    wait_until("it is noted", || note_of(&studio, 0).is_some());
 
-    // Server 0 dies with the store, and its disk alone knows of one more change.
-    let unconfirmed = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() + 1_000_000;
+    // Only servers 0 and 1 hold one more change, and they stop as the store goes back.
+    studio.signal(3, "STOP");
+    wait_until("server 3 is replaced", || {
+        studio.client_of(0).status().is_ok_and(|it| {
+            let mut replicas =
+                it.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+            it.is_protected() && replicas.all(|it| it.server.0 != 3)
+        })
+    });
+    studio.signal(2, "STOP");
+    wait_until("a third is confirmed", || studio.client_of(0).change_facts(at("third")).is_ok());
+    (0..2).for_each(|id| studio.signal(id, "TERM"));
+    while studio.servers_lost() < 2 {
+        std::thread::sleep(Duration::from_millis(20));
+    }
     studio.kill_store();
-    studio.restart(0, || Command::new("true"));
-    std::fs::write(note_of(&studio, 0).unwrap(), format!("{unconfirmed:20}\n")).unwrap();
     std::fs::copy(&old, &file).unwrap();
-    studio.restart(0, server);
-    wait_until("it is up", || studio.client_of(0).world_time().is_ok());
+    (2..4).for_each(|id| studio.signal(id, "CONT"));
+    studio.restart_lost(server);
     studio.start_store(server);
     let is_in_doubt = |id| {
         studio.client_of(id).facts().is_err_and(|it| it.to_string().contains("has lost confirmed"))

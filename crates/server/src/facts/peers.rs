@@ -9,7 +9,7 @@ use surefoot_node::status::{Condition, Load};
 use crate::hub::Hub;
 
 /// Those in other zones come first, and then those that follow this server. `None` if its worker is stuck.
-pub async fn peers_that_are_up(hub: &Hub) -> Option<Vec<ServerId>> {
+pub async fn that_are_up(hub: &Hub) -> Option<Vec<ServerId>> {
     let servers = hub.recent_servers().await?;
     let up = servers.iter().filter(|it| can_answer(&it.loads));
     let mut peers = Vec::from_iter(up.map(|it| &it.member).filter(|it| it.id != hub.me.id));
@@ -23,7 +23,7 @@ fn can_answer(workers: &[Load]) -> bool {
 }
 
 /// The writer, unless that is this server. Servers that disagree only race more.
-pub async fn find(hub: &Hub) -> Option<ServerId> {
+pub async fn writer(hub: &Hub) -> Option<ServerId> {
     let servers = hub.recent_servers().await?;
     let loads = servers.iter().flat_map(|it| it.loads.iter().map(|load| (it.member.id, load)));
     best(loads).filter(|it| *it != hub.me.id)

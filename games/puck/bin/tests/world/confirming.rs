@@ -1,4 +1,4 @@
-//! A change of facts is confirmed only once other servers hold it, and their disks have noted it.
+//! A change of facts is confirmed only once two servers hold it and have noted it, and shard 0 has logged it.
 
 use super::*;
 
@@ -6,19 +6,36 @@ fn put(studio: &Studio, from: u64) -> Result<Vec<Fact>, AdminError> {
     studio.client_of(0).change_facts([door("door", OpenDoor::region(), WorldTime(from))])
 }
 
-#[test]
-fn two_servers_of_four_confirm_no_change() {
-    let mut studio = Studio::new();
-    studio.serve(server);
-    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
-    studio.signal(1, "STOP");
-    wait_until("three servers confirm one", || put(&studio, 2).is_ok());
-    studio.signal(3, "STOP");
-    assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
+/// The leader and the followers of shard 0, as that server knows them.
+fn replicas(studio: &Studio, asked: u8) -> Vec<u8> {
+    let shard = studio.client_of(asked).status().unwrap().shards.remove(0);
+    shard.leader.into_iter().chain(shard.followers).map(|it| it.server.0 as u8).collect()
 }
 
 #[test]
-fn another_server_stands_in_for_a_broken_disk_and_with_two_broken_no_change_is_confirmed() {
+fn a_change_rides_out_the_loss_of_shard_0s_leader_and_is_refused_while_that_shard_is_stalled() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    let leader = replicas(&studio, 0)[0];
+    let asked = (0..4).find(|id| !replicas(&studio, 0).contains(id)).unwrap();
+    let put = |from| {
+        studio.client_of(asked).change_facts([door("door", OpenDoor::region(), WorldTime(from))])
+    };
+    wait_until("a change is confirmed", || put(1).is_ok());
+    studio.signal(leader, "STOP");
+    put(2).unwrap();
+    studio.signal(leader, "CONT");
+    wait_until("it has three replicas", || replicas(&studio, asked).len() == 3);
+    wait_until("all give facts", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
+    // The two that are left can hold the change, so only the shard is lacking.
+    let all = replicas(&studio, asked);
+    all[..2].iter().for_each(|id| studio.signal(*id, "STOP"));
+    let refused = refusal(studio.client_of(all[2]).change_facts([("door".into(), None)]));
+    assert!(refused.contains("shard 0 is stalled"), "{refused}");
+}
+
+#[test]
+fn another_server_stands_in_for_a_broken_disk_and_with_three_broken_no_change_is_confirmed() {
     let mut studio = Studio::new();
     studio.serve(server);
     wait_until("a change is confirmed", || put(&studio, 1).is_ok());
@@ -30,7 +47,9 @@ fn another_server_stands_in_for_a_broken_disk_and_with_two_broken_no_change_is_c
     spoil(&notes[0]);
     wait_until("the three others confirm one", || put(&studio, 2).is_ok());
     spoil(&notes[1]);
-    assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
+    wait_until("the last two confirm one", || put(&studio, 3).is_ok());
+    spoil(&notes[2]);
+    assert!(refusal(put(&studio, 4)).contains("too few servers could note it"));
 }
 
 #[test]
@@ -55,7 +74,7 @@ fn a_change_reaches_every_player_although_its_server_and_the_store_fail_at_once(
 }
 
 #[test]
-fn an_acceptance_with_no_edits_needs_no_witness() {
+fn an_acceptance_with_no_edits_needs_no_other_server() {
     let mut studio = Studio::new();
     studio.serve(server);
     wait_until("a change is confirmed", || put(&studio, 1).is_ok());
@@ -65,7 +84,7 @@ fn an_acceptance_with_no_edits_needs_no_witness() {
 }
 
 #[test]
-fn witnesses_that_have_lost_their_disks_do_not_vouch_for_an_old_store() {
+fn servers_that_have_lost_their_disks_do_not_vouch_for_an_old_store() {
     let mut studio = Studio::new();
     studio.serve(server);
     wait_until("a change is confirmed", || put(&studio, 1).is_ok());
@@ -91,6 +110,7 @@ fn witnesses_that_have_lost_their_disks_do_not_vouch_for_an_old_store() {
 #[test]
 fn a_new_server_does_not_vouch_for_an_old_store() {
     let (mut studio, started) = (Studio::new(), std::cell::Cell::new(0));
+    studio.settings.push("node.founding_servers=3".into());
     // The store and three servers start, and the fourth does not yet.
     studio.start(
         || if started.replace(started.get() + 1) < 4 { server() } else { Command::new("true") },

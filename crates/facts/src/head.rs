@@ -1,0 +1,169 @@
+//! Confirming changes in shard 0's log, and beginning a term there for each run of the store.
+//!
+//! A term's changes are made in one run, and only on a log that has every earlier confirmed change. So
+//! a log whose tip has reached the confirmed one has them all.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
+use surefoot_types::map::ServerId;
+use surefoot_types::store::Run;
+
+use crate::keeper::POLL_EVERY;
+use crate::{Answer, Holds, Host, Message, Refusal, Service};
+
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// That is long enough for a failover.
+const SHARD_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
+const PEER_ANSWERS_WITHIN: Duration = Duration::from_millis(300);
+const HELD_WITHIN: Duration = Duration::from_millis(200);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// So many servers hold a change before it is confirmed. One more is asked, so that none is waited for.
+const HOLDERS: usize = 2;
+
+const NO_ANSWER: &str = "too many servers have not answered, or shard 0 is stalled, and they may \
+    know of later facts: see the status";
+
+impl<H: Host> Service<H> {
+    /// The head, as this server last heard of it.
+    pub fn head(&self) -> FactsHead {
+        *self.head.lock()
+    }
+
+    /// Returns the head afterwards. Offers take turns, so that no answer overtakes a later one.
+    pub(crate) async fn offer(&self, offer: FactsOffer) -> Result<FactsHead> {
+        let answer = self.host.within(SHARD_ANSWERS_WITHIN, async {
+            let mut answered_at = self.head_answered_at.lock().await;
+            let head = self.host.offer(offer, SHARD_ANSWERS_WITHIN).await?;
+            (*self.head.lock(), *answered_at) = (head, self.host.now());
+            Some(head)
+        });
+        answer.await.flatten().context(NO_ANSWER)
+    }
+
+    /// Fails if no change could be confirmed now. It changes nothing.
+    pub async fn check_confirmable(&self) -> Answer<()> {
+        self.offer(FactsOffer::default()).await.map(drop).map_err(Refusal::unavailable)
+    }
+
+    /// So a server that only reads notices another term, and its disk learns of every change. It never returns.
+    pub async fn follow_head(&self) {
+        loop {
+            self.host.sleep(ASK_EVERY).await;
+            let answered_at = *self.head_answered_at.lock().await;
+            // Each answer adds to the shard's log, and a patch waits until no log grows.
+            if self.host.now() - answered_at >= ASK_EVERY && self.host.check_open(None).is_ok() {
+                self.offer(FactsOffer::default()).await.ok();
+            }
+            let head = self.head();
+            if head.term > 0 {
+                self.host.note(head.confirmed).await;
+            }
+        }
+    }
+
+    /// Confirms every change up to `tip`. Changes that wait together share one round.
+    pub(crate) async fn confirm(&self, tip: Tip) -> Answer<()> {
+        let confirmed = self.host.within(CONFIRMED_WITHIN, async {
+            let _one_at_a_time = self.confirming.lock().await;
+            loop {
+                let head = self.head();
+                if head.term > 0 && head.confirmed.term == tip.term && head.confirmed >= tip {
+                    return Ok(());
+                } else if head.term != tip.term {
+                    return Err(Refusal::unavailable("the store has restarted meanwhile"));
+                }
+                let confirmed =
+                    self.held().filter(|it| it.term == tip.term).unwrap_or(tip).max(tip);
+                let offer =
+                    FactsOffer { in_term: head.term, head: FactsHead { confirmed, ..head } };
+                if !self.find_holders(confirmed).await || self.offer(offer).await.is_err() {
+                    self.host.sleep(POLL_EVERY).await;
+                }
+            }
+        });
+        confirmed.await.unwrap_or_else(|| {
+            Err(Refusal::unavailable(
+                "the store has the change, but too few servers could note it, or shard 0 is \
+                 stalled: see the status",
+            ))
+        })
+    }
+
+    /// With two that hold a change, it reaches the players although one crashes with the store. Their
+    /// disks note it too, in case shard 0 is salvaged.
+    async fn find_holders(&self, tip: Tip) -> bool {
+        let (me, peers) = (self.host.me(), self.host.peers_that_are_up().await.unwrap_or_default());
+        let mut lacking = HOLDERS.min(self.host.members().len());
+        let mut calls = [me].into_iter().chain(peers).map(|it| self.ask(it, Message::Hold(tip)));
+        let mut asked = FuturesUnordered::from_iter(calls.by_ref().take(HOLDERS + 1));
+        while lacking > 0
+            && let Some(answer) = asked.next().await
+        {
+            match answer.is_some_and(|it| it.held.min(it.noted) >= Some(tip)) {
+                true => lacking -= 1,
+                false => asked.extend(calls.next()),
+            }
+        }
+        lacking == 0
+    }
+
+    pub(crate) async fn ask(&self, server: ServerId, message: Message) -> Option<Holds> {
+        match server == self.host.me() {
+            true => Some(self.answer(message).await),
+            false => self.host.within(PEER_ANSWERS_WITHIN, self.host.send(server, message)).await?,
+        }
+    }
+
+    /// The other end of [`Host::send`].
+    pub async fn answer(&self, message: Message) -> Holds {
+        match message {
+            Message::Ask => {}
+            Message::Hold(tip) => {
+                let both = futures::future::join(self.await_held(tip), self.host.note(tip));
+                self.host.within(HELD_WITHIN, both).await;
+            }
+            Message::Turn(word) => self.turns.hear(self.host.now(), word),
+        }
+        Holds { held: self.held(), noted: self.host.noted() }
+    }
+
+    /// The offer that ends the `old` term, for a `run` of the store whose log ends at `tip`, and whether
+    /// it is sure to cover every confirmed change. `was_believed` says that this process has used that run.
+    pub(crate) async fn next_term(
+        &self,
+        old: FactsHead,
+        (run, tip): (Run, Tip),
+        was_believed: bool,
+    ) -> Result<(FactsOffer, bool)> {
+        let date = self.host.unix_ms().await;
+        // Where the last term is not known, only the date tells one that is later.
+        let date = if old.term > 0 { date.unwrap_or(0) } else { date? };
+        let (confirmed, is_sure) = match old.term {
+            0 => self.recall((run, tip), was_believed).await?,
+            _ => (old.confirmed, true),
+        };
+        let term = date.max(old.term.max(tip.term).max(confirmed.term) + 1);
+        let head = FactsHead { term, run, confirmed, ..old };
+        Ok((FactsOffer { in_term: old.term, head }, is_sure))
+    }
+
+    /// What shard 0 does not know, because it is new to facts or was salvaged, the servers' disks do.
+    async fn recall(&self, (run, tip): (Run, Tip), was_believed: bool) -> Result<(Tip, bool)> {
+        ensure!(self.host.reaches_coordinator(), "this server cannot reach the coordinator");
+        // A run cannot go back, and the cluster has used no other since this server believed it.
+        if was_believed && self.host.listed_runs().iter().filter(|it| **it == run).count() == 1 {
+            return Ok((tip, true));
+        }
+        let asked = self.host.members().into_iter().map(|it| self.ask(it, Message::Ask));
+        let answers = join_all(asked).await;
+        let noted = answers.iter().flatten().filter_map(|it| it.noted).max().unwrap_or_default();
+        // A disk with no note may have been emptied, unless there has never been a fact to note.
+        let knows = |it: &Holds| it.noted.is_some() || noted.max(tip) == Tip::default();
+        let unknown = answers.iter().filter(|it| !it.as_ref().is_some_and(knows)).count();
+        Ok((noted, unknown < HOLDERS))
+    }
+}
