@@ -122,7 +122,7 @@ That bench has no sockets, so it leaves out the kernel's stamp on each datagram,
 
 Stages that end in a remainder always add up, so that proves nothing. What tests the trace is that the measured stages never exceed the latency, and that each planted fault is blamed rightly.
 With one of three servers stalling, one slow and one behind a jittery link, 96% of the first one's late inputs were put down to `stalled`, and 91% of the third one's to `network`. The slow one waited for a core for 61% of its time, where 70% had been taken.
-On the fleet, 8 of 233,825 traces exceeded their latency. We did not find out why.
+On the fleet, 8 of 233,825 traces exceeded their latency. All were on the one bad path, and seemed to wait 120 to 440 ms for their release. Our reading is that a follower had carried their replies, and a later reply passed for each. Such a trace is now dropped.
 
 **Wrong guesses.**
 

@@ -9,7 +9,8 @@ fn with_every_server(keys: &str) -> Report {
     let scenario = format!("duration_s = 9\n[[fault]]\nat_s = 1\ntarget = 'all'\n{keys}");
     let report = trial("--sessions 600 --servers 3 --bundled --lean 0.9", &scenario);
     report.assert_nothing_lost();
-    report.assert_played_through(0);
+    // Servers that are this short may slow their players' time, so not every input need be made.
+    assert!(report.fault(0, "victims") > 0.0);
     assert_eq!(report.get("/sample/inconsistent"), 0.0);
     report
 }

@@ -64,6 +64,8 @@ struct Progress {
     read: Time,
     passed: Option<Time>,
     logged: Option<Time>,
+    /// The most of the log that its reply can be waiting for.
+    awaited: u64,
     /// By what, and when the worker learnt of it.
     saved: Option<(Saver, Time)>,
     /// Known once it has come out of the worker. Of several for the player at once, it is the first.
@@ -98,10 +100,7 @@ impl Tracer {
         for it in
             self.on_their_way.iter_mut().filter(|it| it.logged.is_some() && it.saved.is_none())
         {
-            if worker
-                .standing_of(&it.step)
-                .is_some_and(|standing| standing.acked >= it.step.log_end)
-            {
+            if worker.standing_of(&it.step).is_some_and(|standing| standing.acked >= it.awaited) {
                 it.saved = Some((saver, now));
             }
         }
@@ -117,6 +116,9 @@ impl Tracer {
         let mut now = None;
         self.on_their_way.retain_mut(|it| {
             let (now, standing) = (*now.get_or_insert_with(&clock), worker.standing_of(&it.step));
+            // A reply that a follower carries is not among these, and a later one would pass for it.
+            let standing =
+                standing.filter(|it| it.replied_to.is_none_or(|to| to.carrier.is_none()));
             standing.inspect(|standing| it.pass(now, standing, replies));
             standing.is_some() && now - it.arrived < GIVEN_UP_AFTER
         });
@@ -165,6 +167,7 @@ impl Progress {
             read,
             passed: None,
             logged: None,
+            awaited: step.log_end,
             saved: None,
             reply: None,
             released: None,
@@ -177,7 +180,7 @@ impl Progress {
         let Some(to) = standing.replied_to.filter(|_| self.reply.is_none()) else { return };
         if self.logged.is_none() && was_put_off {
             // Its reply shows later steps too, and waits for those.
-            self.step.log_end = standing.log_end;
+            self.awaited = standing.log_end;
         }
         self.logged.get_or_insert(now);
         if standing.committed >= self.step.log_end
