@@ -69,9 +69,14 @@ Slower probes for every silent client were built and undone. A leader offered a 
 With [priority for the log](../decisions/log-priority.md), 36 of the first 40 seeds of `heavy` recover in time, where 5 of 12 did.
 With its first build, the script was right with 600 players, in one run each at 80%, at 110% and with clients of `9f52cbd2`.
 
+## Third fix: falling behind is cheap, and time slows
+
+Small inputs collapsed too, because fillers and whole states crowded the log out. [Slowed time](../decisions/slowed-time.md) has the changes, and what each gained.
+After a dip, 3,000 players of Skyreach on real servers had all of their inputs applied again within 4 s. With `heavy`, some seeds still recover too slowly: they apply 79% to 92% of their inputs, or are protected again too late.
+
 ## What is left
 
-- Three of those seeds are not protected again within 10 s of the shortage's start, and one applies only 79% of its inputs 5 s after its end.
+- With the second fix, three of those 40 seeds were not protected again within 10 s of the shortage's start, and one applied only 79% of its inputs 5 s after its end.
 - The script has not run on the final build, nor on any with 3,000 players and enough cores.
 - Clients of `9f52cbd2` send as much as they did.
 

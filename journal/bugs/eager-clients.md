@@ -34,6 +34,8 @@ What is left to try is a queue that serves the peers' ports first, which is the 
 
 [A budget of bytes for each link](../decisions/link-budget.md) did not help either.
 
+[Slowed time](../decisions/slowed-time.md) helps such clients if they at least make their inputs at the rate. With the first controller for it, the test's pause fell to 3.2 s.
+
 ## Test
 
 The node's `overload::clients_that_never_slow_down_do_not_pause_for_long_behind_a_narrow_link` is expected to fail. It first shows that the project's client plays on.

@@ -75,6 +75,11 @@ Each of these was a wrong first guess, which a trace or a test showed.
 | A worker obeys its share, whoever sends | Players who were all silent had their time stopped, which broke S11 | A worker that has had no player's packet for a second does not slow |
 | A silent session lasts 15 s in slowed time | Players who had gone prolonged the overload, which an older test forbids | 5 s, as ever |
 
+## Fuzzing
+
+The target `client` ran 2.7 million inputs, and `peers` and `recovery` 8,500 and 6,300. They found nothing in the new parsers.
+One input did break the target's own assertion, in older code: after a malformed delta from a server that holds the key, a client forgets its state, and then takes a whole one of an earlier tick. The long run was made with that case excused.
+
 ## What is left
 
 - **Only a leader can slow its clients.** If links lose about nine packets in ten at once, followers suspect their leaders, no takeover completes, and nobody tells the clients. In the simulator, a queue at 12 and 20 times capacity applied next to nothing until it ended.
