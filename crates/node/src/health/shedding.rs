@@ -9,9 +9,13 @@ use std::time::Duration;
 use crate::tuning::{INTERVAL, LEAST_PLAYING_PERCENT, TOP_LEVEL};
 
 /// Shedding begins once the mean player is so many seconds behind, which a shortage that slowing down
-/// absorbs does not bring about. A full link is given less time, because clients who wait add to its load.
+/// absorbs does not bring about. A link that serves under [`CHOKED_BELOW`] of the players' time is given
+/// less, because clients who wait add to its load.
+const BEHIND_S: f32 = 1.4;
+const BEHIND_WHEN_CHOKED_S: f32 = 0.7;
+const CHOKED_BELOW: f32 = 0.42;
+/// A shortage of CPU has no swings of loss and repair, which leave players behind for a while.
 const BEHIND_FOR_CPU_S: f32 = 1.0;
-const BEHIND_FOR_NETWORK_S: f32 = 0.7;
 /// What is served is averaged over about so many intervals.
 const MEMORY: f32 = 8.0;
 /// For so many intervals after shedding has ended, severe congestion brings it back at once.
@@ -77,7 +81,11 @@ impl Shedding {
         // A long queue holds inputs up before the round trips that show it have come back.
         self.behind_s = (self.behind_s + missed).max(0.0) * if seen.level == 0 { 0.8 } else { 1.0 };
         self.wary_for = self.wary_for.saturating_sub(1);
-        let patience = if seen.blames_network { BEHIND_FOR_NETWORK_S } else { BEHIND_FOR_CPU_S };
+        let patience = match seen.blames_network {
+            true if self.served < CHOKED_BELOW => BEHIND_WHEN_CHOKED_S,
+            true => BEHIND_S,
+            false => BEHIND_FOR_CPU_S,
+        };
         let is_severe = seen.congestion == Congestion::Severe;
         let share = if is_severe && self.wary_for > 0 {
             self.ceiling.max(0.7 * self.served).min(0.9)
