@@ -32,7 +32,8 @@ pub(crate) struct Shortage {
     pub is_detected: bool,
     /// Whether most of this worker's traffic is policed. If less is, the trouble is a peer's.
     pub is_policed: bool,
-    /// Whether that traffic is still too much.
+    /// Whether that traffic has lately been too much, and whether it still is.
+    pub was_overrun: bool,
     pub is_overrun: bool,
     /// Whether over a fifth of it is being lost.
     pub is_swamped: bool,
@@ -81,6 +82,7 @@ impl LossSurvey {
 pub(super) struct Traffic {
     all: usize,
     suspect: usize,
+    lately_losing: usize,
     losing: usize,
     swamped: usize,
     is_any_policed: bool,
@@ -99,6 +101,7 @@ impl Traffic {
         self.has_proof |= link.repetition.policing.is_detected || link.says(HAS_PROOF);
         // Copies stop once one link is found to be policed, so the others may never be.
         self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
+        self.lately_losing += bytes * usize::from(link.loses_any());
         let is_losing = link.order.loss.is_fresh() || link.says(JUST_LOST);
         self.losing += bytes * usize::from(is_losing);
         self.swamped += bytes * usize::from(is_losing && link.doublings() > 1);
@@ -107,9 +110,9 @@ impl Traffic {
     pub fn shortage(&self) -> Shortage {
         let is_detected = self.is_any_policed;
         let is_policed = is_detected && 3 * self.suspect > 2 * self.all;
-        let [is_overrun, is_swamped] =
-            [self.losing, self.swamped].map(|it| is_policed && 3 * it > self.all);
-        Shortage { is_detected, is_policed, is_overrun, is_swamped }
+        let [was_overrun, is_overrun, is_swamped] = [self.lately_losing, self.losing, self.swamped]
+            .map(|it| is_policed && 3 * it > self.all);
+        Shortage { is_detected, is_policed, was_overrun, is_overrun, is_swamped }
     }
 }
 
