@@ -132,11 +132,12 @@ impl Shedding {
     /// By how much of itself the share grows in an interval without congestion.
     fn growth(&mut self, share: f32) -> f32 {
         self.clear_for += 1;
-        if share < 0.85 * self.ceiling {
-            return 0.08;
-        }
-        self.probed_for += 1;
-        (0.005 + 0.0004 * (self.probed_for as f32).powi(2)).min(0.3)
+        let is_returning = share < 0.85 * self.ceiling;
+        // After a deep cut the way back is long, and must not put off the probing.
+        self.probed_for =
+            (self.probed_for + u32::from(!is_returning)).max(self.clear_for.saturating_sub(6));
+        let probing = 0.005 + 0.0004 * (self.probed_for as f32).powi(2);
+        probing.clamp(if is_returning { 0.08 } else { 0.0 }, 0.3)
     }
 }
 
@@ -179,6 +180,13 @@ mod tests {
             assert!(settled.iter().all(|it| (0.8..1.2).contains(&(it / capacity))), "{settled:?}");
             assert_eq!(shares(&mut shedding, 2.0, Congestion::None, 40).last(), Some(&1.0));
         }
+    }
+
+    #[test]
+    fn the_share_is_whole_again_within_four_seconds_of_a_link_that_carried_nothing() {
+        let mut shedding = Shedding::default();
+        shares(&mut shedding, 0.001, Congestion::None, 60);
+        assert_eq!(shares(&mut shedding, 2.0, Congestion::None, 40).last(), Some(&1.0));
     }
 
     #[test]
