@@ -1,13 +1,15 @@
 //! Machines that stall, are slow or have a poor link. Each fault must show in the trace as what it is.
 //!
 //! The faults are far larger than a busy machine's own noise. Whether the cluster then moves the
-//! players away is not asserted, so all servers get the fault.
+//! players away is not asserted.
 
 use crate::harness::{Report, trial};
 
-fn with_every_server(keys: &str) -> Report {
-    let scenario = format!("duration_s = 9\n[[fault]]\nat_s = 1\ntarget = 'all'\n{keys}");
-    let report = trial("--sessions 600 --servers 3 --bundled --lean 0.9", &scenario);
+fn play(target: &str, keys: &str) -> Report {
+    let scenario = format!("duration_s = 11\n[[fault]]\nat_s = 2\ntarget = '{target}'\n{keys}");
+    // The sample needs more players than servers on shared cores would admit.
+    let flags = "--sessions 600 --admit everyone --servers 3 --bundled --lean 0.9";
+    let report = trial(flags, &scenario);
     report.assert_nothing_lost();
     // Servers that are this short may slow their players' time, so not every input need be made.
     assert!(report.fault(0, "victims") > 0.0);
@@ -17,7 +19,7 @@ fn with_every_server(keys: &str) -> Report {
 
 #[test]
 fn stalls_make_inputs_late_and_the_trace_blames_the_machine() {
-    let report = with_every_server("action = 'stalls'\nstall_ms = [70, 90]\nevery_s = [0.2, 0.4]");
+    let report = play("all", "action = 'stalls'\nstall_ms = [70, 90]\nevery_s = [0.2, 0.4]");
     assert!(report.get("/on_time_share") < 0.9);
     assert!(report.get("/late_causes/stalled") > 0.3);
     assert!(report.get("/stages_ms/socket_queue/p99") > 40.0);
@@ -26,14 +28,15 @@ fn stalls_make_inputs_late_and_the_trace_blames_the_machine() {
 
 #[test]
 fn a_slow_server_spends_its_time_waiting_for_a_core() {
-    let report = with_every_server("action = 'slow'\nshare = 0.2");
+    let report = play("all", "action = 'slow'\nshare = 0.2");
     assert!(report.get("/servers/0/time_shares/waiting_for_core") > 0.25);
 }
 
+/// Only one server has it. Otherwise its followers' links would rightly take much of the blame.
 #[test]
 fn jitter_makes_inputs_late_and_the_trace_blames_the_network() {
-    let report = with_every_server("action = 'jitter'\ndelay_ms = [70, 90]\nevery_s = [0.2, 0.4]");
-    assert!(report.get("/on_time_share") < 0.9);
+    let report = play("busiest", "action = 'jitter'\ndelay_ms = [70, 90]\nevery_s = [0.2, 0.4]");
+    assert!(report.get("/worst_server_on_time_share") < 0.9);
     assert!(report.get("/late_causes/network") > 0.3);
     assert!(report.get("/stages_ms/network/p99") > 40.0);
 }
