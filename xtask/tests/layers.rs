@@ -28,7 +28,7 @@ const NODE_LAYERS: &[&str] = &[
 ];
 
 const SERVER_LAYERS: &[&str] =
-    &["config", "process", "founding", "worker", "game", "hub facts", "http", "start"];
+    &["config", "process", "worker", "game", "founding", "hub facts", "http", "start"];
 
 /// All that serving players may know of replication.
 const SERVE_MAY_USE: &[&str] = &["replica::commit", "replica::local", "replica::replay"];
@@ -62,6 +62,15 @@ fn paths_after(code: &str, prefix: &str) -> Vec<String> {
     paths
 }
 
+/// The names that a crate's root takes from our other crates.
+fn passed_on(package: &str) -> BTreeSet<String> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(package).join("src/lib.rs");
+    let text = fs::read_to_string(root).unwrap();
+    let lists = text.split("use surefoot_").skip(1).map(|it| it.split(';').next().unwrap());
+    let names = lists.flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    names.filter(|it| !it.is_empty()).map(Into::into).collect()
+}
+
 /// Which other modules each module names.
 fn imports(package: &str) -> BTreeMap<String, BTreeSet<String>> {
     let mut modules = BTreeMap::new();
@@ -70,7 +79,7 @@ fn imports(package: &str) -> BTreeMap<String, BTreeSet<String>> {
         &[],
         &mut modules,
     );
-    let mut imports = BTreeMap::new();
+    let (mut imports, foreign) = (BTreeMap::new(), passed_on(package));
     for (module, code) in &modules {
         let parent = module.rsplit_once("::").map_or(String::new(), |it| format!("{}::", it.0));
         let bases =
@@ -80,7 +89,8 @@ fn imports(package: &str) -> BTreeMap<String, BTreeSet<String>> {
             for path in paths_after(code, prefix) {
                 let path = format!("{base}{path}::");
                 let holder = modules.keys().rfind(|it| path.starts_with(&format!("{it}::")));
-                // Any other name is another crate's, which this one's root passes on.
+                let name = path.split("::").next().unwrap();
+                assert!(holder.is_some() || foreign.contains(name), "{module} uses {path}");
                 used.extend(holder.cloned());
             }
         }

@@ -54,10 +54,11 @@ pub use self::caller::bearer;
 use self::caller::{Shared, is_admitted};
 pub use self::feed::point;
 pub use self::metrics::Scrape;
+use crate::api;
+use crate::config::Config;
 use crate::facts::{EDITS_PATH, LOAN_PATH, MESSAGE_PATH};
 use crate::hub::problem::{self, Answer, Refusal};
 use crate::hub::{Hub, route};
-use crate::{Config, api};
 
 /// Room for an import of [`api::MAX_BULK`] of the largest states.
 const MAX_BODY_BYTES: usize = 16 << 20;

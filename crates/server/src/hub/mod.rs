@@ -29,11 +29,12 @@ use tokio::sync::Mutex;
 use self::failovers::Failovers;
 use self::quotas::Quotas;
 use self::view_servers::ViewServers;
+use crate::Secrets;
+use crate::config::Config;
 use crate::game::rules::Rules;
 use crate::game::translator::Translator;
 use crate::process::staging::Release;
 use crate::worker::{Control, Handle, Report};
-use crate::{Config, Secrets};
 
 /// A server that has just started has its date within this, unless the clocks disagree.
 const DATED_WITHIN: Duration = Duration::from_secs(1);

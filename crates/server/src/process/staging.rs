@@ -15,7 +15,7 @@ use surefoot_net::thread::unpin;
 
 use super::build::RUNNING_PROGRAM;
 use super::start_as;
-use crate::Config;
+use crate::config::Config;
 
 /// Tells a process which staged release it is.
 const STAGED_VARIABLE: &str = "SUREFOOT_STAGED";

@@ -16,8 +16,7 @@ use surefoot_node::map::{Cluster, ServerId, WorkerId};
 use surefoot_node::settings::Saved;
 use surefoot_wire::bundle::{LEAST_RUN_BYTES, MAX_BUNDLE_BYTES};
 
-use crate::Config;
-use crate::config::{Io, Listen};
+use crate::config::{Config, Io, Listen};
 use crate::process::OPENING_THREAD;
 use crate::worker::Devices;
 use crate::worker::disks::SharedDisk;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, bail};
 use surefoot_net::{Endpoint, MemifInterface, MemifOptions};
 
-use crate::Config;
+use crate::config::Config;
 
 /// Returns at once. A server whose link is down can still follow, and its own players are carried.
 pub fn open(config: &Config, secret: Option<&str>) -> Result<Vec<Box<dyn Endpoint>>> {

@@ -31,8 +31,9 @@ pub use self::patch::Switched;
 pub use self::shutdown::PlayersLeftBehind;
 pub use self::supervisor::FingerprintSupervisor;
 use self::versions_file::VersionsFile;
-use crate::config::read_world;
+use crate::config::{Config, read_world};
 use crate::founding;
+use crate::game::rules::Served;
 use crate::game::translator::Translator;
 use crate::hub::Hub;
 use crate::hub::view_servers::ViewServers;
@@ -44,7 +45,7 @@ use crate::process::staging::{self, Release};
 use crate::process::unix_ms;
 use crate::worker::disks::Disks;
 use crate::worker::{self, Control, Devices, Loop, Mailbox, watchdog};
-use crate::{Config, Secrets, Served, http};
+use crate::{Secrets, http};
 
 pub fn run<G: Served>(config: Config) -> Result<()> {
     let _logging = process::start_logging(&config.log)?;

@@ -3,11 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use surefoot_coordinator::Coordinator;
 
+use crate::config::Config;
 use crate::founding;
+use crate::http;
 use crate::process::build;
 use crate::process::staging::Staging;
 use crate::process::staging::{NoCoordinator, Release};
-use crate::{Config, http};
 
 /// The stop was orderly, and the disks are sealed.
 #[derive(Debug, thiserror::Error)]

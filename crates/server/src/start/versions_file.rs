@@ -24,7 +24,7 @@ use surefoot_node::map::{Incarnation, Member, ServerId};
 use surefoot_service::Failures;
 use surefoot_service::file::replace;
 
-use crate::Config;
+use crate::config::Config;
 use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
 use crate::hub::Hub;
 
