@@ -55,7 +55,18 @@ Our wrong guess was that the notes could go altogether. They stay, but count onl
 
 ## What it gains and costs
 
-The five bugs' scripts are right on the real programs. The story gained crashes of everything, salvages of shard 0, failing disks, two stores in use at once, and an operator who accepts losses early.
+Each of the five bugs' scripts was right in three runs of three on the real programs. The story gained crashes of everything, salvages of shard 0, failing disks, two stores in use at once, and an operator who accepts losses early.
+Seeds 1,000,000 to 1,020,000 all passed: 92 simulated hours, 3.7 million confirmed changes and 3,304 accepted losses.
+
+The suite `cargo xtask trials world` has not been run on this design. In its place, the scenario `world` ran with four servers and 300 players on three shared cores, beside a backend that made 100 changes a second. The builds ran in turn, and all six runs passed. The old one was a release build, and the new one a dev build.
+
+| A change took, in ms | `5205a21d` | With the head |
+| --- | --- | --- |
+| p50 | 8.4, 7.6, 5.8 | 8.2, 7.1, 8.6 |
+| p99 | 23, 23, 31 | 17, 17, 20 |
+| Longest | 3,010, 3,018, 3,009 | 3,010, 4,014, 4,025 |
+
+The backend waited 3 s for the killed server. In the two runs with 4 s, that was also the writer, and a change that was passed to it waited 1 s more for a connection. No run of the old build killed the writer. Two more runs of the new build shared their cores with a compiler, and broke T1.
 
 - A change has two holders and shard 0's replicas, where it had three witnesses. It no longer needs half of all servers.
 - A stalled shard 0 refuses changes, and so does a cluster that is yet to be founded. After a restart of the store or of a server, reads wait for that shard too.
