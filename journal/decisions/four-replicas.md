@@ -61,6 +61,15 @@ It finds a counterexample to each of six flaws: one ack of three commits; one vo
 
 It has no set with two learners, and no process that drops a replica.
 
+## The simulator
+
+At `d8a899be`, `--story within --faults two-crashes --seeds 100000..120000` struck 49,479 times, and 37,015 of those crashed both servers at the same moment. No seed lost a state or stalled a shard, and the longest pause was 1,134 ms.
+
+**One seed of the 20,000 failed.** In 102240 a command for an offline player was refused 2,045 ms after the store had come back, where S11's judge allows 2,000. Its leader crashed just after that return, and every shard had a leader again within 430 ms.
+Two repeats were then answered `NotLeader`, as happens when the simulated backend misdirects them on purpose, and the last took as long as one of the store's random timeouts. So the judge seems to count the harness's own delays. That is read from the trace and not proven, and the judge is unchanged.
+
+Each of three planted bugs is caught within 330 seeds: one ack of three commits, a set shrinks for a straggler, and a straggler's answer is no proof.
+
 ## What it costs, and the default
 
 The plan was to make three followers the default from nine servers up, unless that cost over 15% of capacity. [It costs more](../../reports/three-followers.md), so **the default stays two.**
