@@ -90,3 +90,31 @@ One of them serves all of the lab's servers, so a killed server stays frozen beh
 ## One full server
 
 `cargo xtask trials full-server` puts the whole crowd on one server of nine workers. Balance would spread it, so `node.balances_players` is off there. That layout flatters the first server, which follows nobody's players.
+
+**It fails, three times of three, at the kill.** At `7f1e40c1` the 50,000 were 99.96 to 99.99% on time for two minutes. But the kill paused them for 916 to 1,036 ms, against a goal of 600, and once it dropped 93,561 inputs.
+We have not traced those drops. The prototype showed the same, once in three runs. One guess is the rings: 8,192 frames last a busy heir about 10 ms, where a socket's queue lasts most of a second.
+
+### Where the time goes
+
+This is the middle of the three runs by share on time, on 32 EPYC cores that ran nothing else. The other two differ little.
+
+| An input's stages | p50, ms | p99, ms |
+| --- | --- | --- |
+| Waiting for its generator, and being sent | 0.25 and 0.34 | 0.83 and 1.09 |
+| In rings and trays, both ways. A frame has no time of arrival, so this includes its wait for a pass | 1.16 | 3.68 |
+| The rest of the leader's pass | 0.83 | 1.41 |
+| To a follower and back | 0.19 | 1.10 |
+| The ack's wait for the leader's next pass | 0.42 | 1.12 |
+| The rest of that pass, until the reply leaves | 0.85 | 1.56 |
+| **All** | **4.19** | **7.07** |
+
+| Workers' time | Computing | Kernel | Disk | Waiting for a core | Idle | An input, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| The full server, nine workers | 68% | 6% | 0 | 2% | 25% | 1.3 |
+| The two heirs, twelve workers | 15% | 7% | 0 | 3% | 76% | 0.5 |
+
+The least that a leader could need is about 0.37 µs an input: 0.06 for the prototype's bare echo, and 0.31 for a replay of the leader's bare work. Those two were timed on a Xeon. The leader is at about three and a half times that.
+In a profile of two servers with 10,000 sessions, frames took a tenth of a worker's time. Up to three points of that were the iterators between the inbox and the node, which are not inlined. The rest is the node's and the game's.
+
+Of the few late inputs, half were late by their generator, a quarter by their client, and a seventh each in the rings and behind the worker. They came in one to four bad seconds a run.
+So a typical input mostly waits for passes to end, and the long tail is the takeover.
