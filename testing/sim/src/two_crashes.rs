@@ -1,4 +1,4 @@
-//! Two servers crash together (Z2): at rest, or in the middle of a move of a shard.
+//! Two servers crash together: at rest, or in the middle of a move of a shard.
 //!
 //! A set that is too small lasts for a few milliseconds, so a time drawn at random would seldom meet
 //! one. The crashes therefore wait for a write to the map, and strike that shard's servers.
@@ -82,7 +82,7 @@ impl<G: Playtest> World<G> {
         let Some(mut due) = self.due_crashes.take_if(|it| it.due_at == self.now) else { return };
         let shard =
             due.shard.take().unwrap_or_else(|| ShardId(self.rng.within(0..self.plan.shards)));
-        // Z2 is promised only once every server asks for three followers.
+        // Two crashes are survived only once every server asks for three followers.
         if self.plan.story == Story::Within && self.servers.iter().any(|it| it.followers < 3) {
             due.left = 1;
         }

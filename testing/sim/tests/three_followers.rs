@@ -1,4 +1,4 @@
-//! The simulator with four replicas to a shard (Z2). `surefoot-lab sim` replays a seed that fails here.
+//! The simulator with four replicas to a shard. `surefoot-lab sim` replays a seed that fails here.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! Three followers: any two servers may crash at once (Z2), and a set shrinks only for one that has.
+//! Three followers: any two servers may crash at once, and a set shrinks only for one that has.
 
 use std::cell::Cell;
 

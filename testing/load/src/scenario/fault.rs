@@ -33,7 +33,7 @@ pub struct Fault {
     /// To whom.
     #[serde(default)]
     pub target: Target,
-    /// A second server that a `kill` takes at the same moment. Three followers survive that (Z2).
+    /// A second server that a `kill` takes at the same moment. Three followers survive that.
     pub with: Option<Partner>,
     /// What a restarted server finds on its disk.
     #[serde(default)]
