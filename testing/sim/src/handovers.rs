@@ -35,8 +35,9 @@ impl<G: Playtest> World<G> {
     /// Called at each inspection.
     pub fn glance_at_online_players(&mut self) {
         let is_planned = |it: &Fault| matches!(it, Fault::Add | Fault::Drain);
-        let faults = &self.plan.faults;
-        if self.plan.story != crate::Story::Within || !faults.iter().all(is_planned) {
+        // The crash that may follow the first fault is not among the plan's faults.
+        let is_faultless = self.plan.faults.iter().all(is_planned) && !self.plan.then_crash;
+        if self.plan.story != crate::Story::Within || !is_faultless {
             return;
         }
         for shard in self.coordinator.shards() {
