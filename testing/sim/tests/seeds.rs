@@ -135,8 +135,8 @@ fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
 fn no_shard_moves_while_every_server_is_short() {
     let fixed = Fixed { story: Some(Story::Shortage), ..Fixed::default() };
     // About one seed in a thousand shows it, and any change of timing deals them anew.
-    for seed in 747..10_000 {
-        let summary = Simulator::<Skyreach>::new(fixed.clone()).sweep(seed..seed + 1, 1);
+    for first in (747..10_000).step_by(64) {
+        let summary = Simulator::<Skyreach>::new(fixed.clone()).sweep(first..first + 64, 64);
         for failure in summary.failures.values().map(ToString::to_string) {
             assert!(!failure.contains("a shard left"), "balance-moves-in-shortage: {failure}");
         }
