@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
+use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use surefoot_api::EventsRequest;
@@ -12,7 +13,9 @@ use surefoot_wire::Secret;
 const SECRET: Secret = Secret([7; 32]);
 
 fn always(answer: Value) -> SocketAddr {
-    serving(Router::new().fallback(async move || Json(answer)))
+    // The client asks the time before a change, for its deadline.
+    let time = get(async || Json(json!({"world_time": 1})));
+    serving(Router::new().route("/v1/time", time).fallback(async move || Json(answer)))
 }
 
 fn serving(app: Router) -> SocketAddr {
