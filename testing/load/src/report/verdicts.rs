@@ -51,7 +51,14 @@ fn warnings(report: &Report) -> Vec<String> {
     let absent = players.sessions_offered.saturating_sub(players.sessions_joined);
     let late = percent(report.generator_late_share);
     let foreign = report.foreign_cpu_share.unwrap_or(0.0);
+    let is_unjudged = |it: &FaultFigures| {
+        it.action.degrades() && it.worst_server_after_10_s_on_time_share.is_none()
+    };
     let warnings = [
+        (
+            report.faults.iter().any(is_unjudged),
+            format!("T7 was not judged for a fault with no timed second beyond {GRACE:?}"),
+        ),
         (
             report.generator_late_share > LATE_GENERATOR_SHARE,
             format!("{late} of inputs left the generator over 2 ms late; that counts as latency"),
@@ -164,6 +171,10 @@ impl Judge {
                 let whose =
                     format!("at the worst server, but for {GRACE:?} after each machine went bad");
                 self.on_time("T1", share, &whose);
+            } else {
+                let why =
+                    format!("no second was timed outside the {GRACE:?} that follow each fault");
+                self.rule("T1", Rigour::Full, false, why);
             }
         }
         let clean = &honest.clean;

@@ -31,6 +31,15 @@ fn a_bad_machine_that_is_still_late_after_them_breaks_t7() {
 }
 
 #[test]
+fn a_run_that_ends_within_them_has_shown_nothing() {
+    let short =
+        "duration_s = 6\nmeasure_from_s = 4\n[fault]\nat_s = 2\naction = 'slow'\nshare = 0.5";
+    let outcome = Rig::new(short).play();
+    assert_eq!(outcome.broken(), ["T1"]);
+    assert!(outcome.report.warnings.iter().any(|it| it.contains("T7 was not judged")));
+}
+
+#[test]
 fn hiccups_are_drawn_afresh_each_time() {
     let hiccups = |keys: &str| {
         let scenario: Scenario = format!("[[fault]]\nat_s = 1\n{keys}").parse().unwrap();
