@@ -136,3 +136,6 @@ On the fleet, 8 of 233,825 traces exceeded their latency. All were on the one ba
 | --- | --- | --- |
 | `slow` | A rival thread on each of the server's cores; a control group's quota; stops by signal in short slices | Signals, every 2 ms. A rival needs the server to have cores of its own, and a quota needs root. Each stop wakes all of the server's threads, which costs it a little more than its share |
 | `jitter` | `tc-netem` or `tc-plug`; a TUN device and a thread; a token bucket in which one datagram costs a minute's tokens | The bucket. Our kernel has neither of the first two, and a thread would slow the link between hold-ups too |
+
+`bad-machines` has been played once, with twelve servers and 1,200 players on four shared cores, which is far below half of their capacity. It had 98.0% on time, and 86 to 92% at the worst server from 10 s into each fault.
+Every bad server ended with its share of the players, so it fails T7, as it should until a bad machine loses them.
