@@ -139,3 +139,6 @@ On the fleet, 8 of 233,825 traces exceeded their latency. All were on the one ba
 
 `bad-machines` has been played once, with twelve servers and 1,200 players on four shared cores, which is far below half of their capacity. It had 98.0% on time, and 86 to 92% at the worst server from 10 s into each fault.
 Every bad server ended with its share of the players, so it fails T7, as it should until a bad machine loses them.
+
+The tests of these faults admit everyone, and begin after the last login. At first they had default admission, and began while players were still joining. With four tests on four cores, 5 of 9 such trials refused 27 to 199 of 600 logins.
+We changed both at once, so we do not know whether the fault or the crowded cores caused that.
