@@ -138,4 +138,5 @@ An entry tells what was true when it was written. Its status says whether a late
 | [What a view server may believe](decisions/view-origins.md) | How a view server follows patches and new clusters, and which builds may serve views | Current |
 | [What a studio installs](decisions/sdk.md) | Why the browser's binding is JSON, how floating point is tested, and why the image starts from nothing | Current |
 | [One crate to import](decisions/layout.md) | The facade, and what moved to `testing/` | Current |
+| [Three more crates](decisions/three-more-crates.md) | Splitting the server and the node, and a trial of the upgrade from `5205a21d` | Current |
 | [The browser](decisions/browser.md), [the C ABI](decisions/c-abi.md), [the feed](decisions/feed.md) | The real client in a page, rules that are loaded at run time, and what a subscriber costs | Partly superseded by [parts](decisions/parts.md) |
