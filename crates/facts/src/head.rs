@@ -46,7 +46,14 @@ impl<H: Host> Service<H> {
 
     /// Fails if no change could be confirmed now. It changes nothing.
     pub async fn check_confirmable(&self) -> Answer<()> {
-        self.offer(FactsOffer::default()).await.map(drop).map_err(Refusal::unavailable)
+        self.offer(FactsOffer::default()).await.map_err(Refusal::unavailable)?;
+        let found = self.host.within(CONFIRMED_WITHIN, async {
+            while !self.find_holders(self.held().unwrap_or_default(), Message::Rehearse).await {
+                self.host.sleep(POLL_EVERY).await;
+            }
+        });
+        let why = "too few servers could note a change of facts on their disks: see their logs";
+        found.await.ok_or_else(|| Refusal::unavailable(why))
     }
 
     /// So a server that only reads notices another term, and its disk learns of every change. It never returns.
@@ -60,7 +67,7 @@ impl<H: Host> Service<H> {
             }
             let head = self.head();
             if head.term > 0 {
-                self.host.note(head.confirmed).await;
+                self.host.note(head.confirmed, false).await;
             }
         }
     }
@@ -80,7 +87,9 @@ impl<H: Host> Service<H> {
                     self.held().filter(|it| it.term == tip.term).unwrap_or(tip).max(tip);
                 let offer =
                     FactsOffer { in_term: head.term, head: FactsHead { confirmed, ..head } };
-                if !self.find_holders(confirmed).await || self.offer(offer).await.is_err() {
+                if !self.find_holders(confirmed, Message::Hold).await
+                    || self.offer(offer).await.is_err()
+                {
                     self.host.sleep(POLL_EVERY).await;
                 }
             }
@@ -95,10 +104,10 @@ impl<H: Host> Service<H> {
 
     /// With two that hold a change, it reaches the players although one crashes with the store. Their
     /// disks note it too, in case shard 0 is salvaged.
-    async fn find_holders(&self, tip: Tip) -> bool {
+    async fn find_holders(&self, tip: Tip, message: fn(Tip) -> Message) -> bool {
         let (me, peers) = (self.host.me(), self.host.peers_that_are_up().await.unwrap_or_default());
         let mut lacking = HOLDERS.min(self.host.members().len());
-        let mut calls = [me].into_iter().chain(peers).map(|it| self.ask(it, Message::Hold(tip)));
+        let mut calls = [me].into_iter().chain(peers).map(|it| self.ask(it, message(tip)));
         let mut asked = FuturesUnordered::from_iter(calls.by_ref().take(HOLDERS + 1));
         while lacking > 0
             && let Some(answer) = asked.next().await
@@ -122,9 +131,12 @@ impl<H: Host> Service<H> {
     pub async fn answer(&self, message: Message) -> Holds {
         match message {
             Message::Ask => {}
-            Message::Hold(tip) => {
-                let both = futures::future::join(self.await_held(tip), self.host.note(tip));
-                self.host.within(HELD_WITHIN, both).await;
+            Message::Hold(tip) | Message::Rehearse(tip) => {
+                let again = matches!(message, Message::Rehearse(_));
+                let both = futures::future::join(self.await_held(tip), self.host.note(tip, again));
+                if self.host.within(HELD_WITHIN, both).await != Some(((), true)) && again {
+                    return Holds { held: self.held(), noted: None };
+                }
             }
             Message::Turn(word) => self.turns.hear(self.host.now(), word),
         }

@@ -23,6 +23,8 @@ pub enum Message {
     Ask,
     /// The receiver is to read the log this far, and note that on its disk.
     Hold(Tip),
+    /// The same, but it writes even a note that it has, to show that its disk still works.
+    Rehearse(Tip),
     /// The sender wants a turn, or no longer does.
     Turn(Word),
 }
@@ -120,8 +122,8 @@ pub trait Host {
     async fn offer(&self, offer: FactsOffer, patience: Duration) -> Option<FactsHead>;
     /// The latest tip on this server's disk. It is `None` if that disk may have lost one.
     fn noted(&self) -> Option<Tip>;
-    /// Tries to get this tip onto the disk, unless that has a later one.
-    async fn note(&self, tip: Tip);
+    /// Returns whether the disk has this tip or a later one. With `again`, it writes that in any case.
+    async fn note(&self, tip: Tip, again: bool) -> bool;
 
     /// What the game makes of each fact of an earlier version. It blocks.
     fn migrate(

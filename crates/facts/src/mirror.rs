@@ -325,3 +325,34 @@ impl Mirror {
         Append { cluster, expected, head: Head { position, purged, ..expected }, records, removed }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use surefoot_game::Region;
+
+    use super::*;
+
+    fn write(mirror: &mut Mirror, least: u64, changes: Vec<(String, Option<Value>)>) {
+        let Append { head, records, .. } = mirror.append(1, 1, least, changes);
+        mirror.take(Page { head, records });
+    }
+
+    #[test]
+    fn any_server_finishes_a_renewal_that_was_cut_short() {
+        let (mut first, count, loss) = (Mirror::default(), 2 * PAGE_RECORDS + 1, 1_000_000);
+        let value = Value { region: Region::EVERYWHERE, game_version: 1, bytes: vec![1] };
+        write(&mut first, 0, (0..count).map(|it| (it.to_string(), Some(value.clone()))).collect());
+        write(&mut first, loss, vec![(ACCEPTED_LOSS.into(), None)]);
+        let page = first.renewal().unwrap();
+        write(&mut first, 0, page);
+        let renewed = |it: &Mirror| it.after("").filter(|it| it.revision > loss).count();
+        assert_eq!(renewed(&first), PAGE_RECORDS);
+
+        let mut next = Mirror::default();
+        next.take_loan(first.lend(next.head()));
+        while let Some(page) = next.renewal() {
+            write(&mut next, 0, page);
+        }
+        assert_eq!(renewed(&next), count);
+    }
+}

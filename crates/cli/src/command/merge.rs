@@ -131,14 +131,19 @@ impl LaterFacts {
             port.catch_up(cluster, &mut theirs)?;
             return Ok(Some(LaterFacts { port, cluster, mirror: theirs }));
         }
-        match theirs.count_unknown_to(&ours) {
-            0 => Ok(None),
-            count => say(&format!(
+        let count = theirs.count_unknown_to(&ours);
+        if count > 0 {
+            // Builds without terms could confirm changes in two copies at once.
+            let why = match theirs.tip().term {
+                0 => "An earlier build may have confirmed them: keep that copy, and put them again",
+                _ => "They were never confirmed, or were given up",
+            };
+            say(&format!(
                 "The other copy has values of {count} facts which the player store has gone on \
-                 without. They were never confirmed, or were given up, and stay out."
-            ))
-            .map(|()| None),
+                 without, and which stay out. {why}."
+            ))?;
         }
+        Ok(None)
     }
 
     fn describe(&self) -> Result<()> {

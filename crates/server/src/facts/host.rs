@@ -197,11 +197,12 @@ impl Host for Server {
         self.note.tip()
     }
 
-    async fn note(&self, tip: Tip) {
-        if self.noted() < Some(tip) {
-            let note = self.note.clone();
-            self.hub.for_batches.spawn_blocking(move || note.raise(tip)).await.ok();
+    async fn note(&self, tip: Tip, again: bool) -> bool {
+        if self.noted() >= Some(tip) && !again {
+            return true;
         }
+        let note = self.note.clone();
+        self.hub.for_batches.spawn_blocking(move || note.raise(tip, again)).await.unwrap_or(false)
     }
 
     fn migrate(

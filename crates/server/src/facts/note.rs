@@ -52,7 +52,7 @@ impl Note {
         let note = Note { file, tip: noted.unwrap_or(None).into(), writing: Mutex::default() };
         // A server that has never run has forgotten nothing.
         if hub.me.incarnation.0 == 1 {
-            note.raise(Tip::default());
+            note.raise(Tip::default(), false);
         }
         note
     }
@@ -61,12 +61,13 @@ impl Note {
         *self.tip.lock()
     }
 
-    /// It blocks until the disk has the tip, or has failed.
-    pub fn raise(&self, tip: Tip) {
+    /// See [`Host::note`](surefoot_facts::Host::note). It blocks.
+    pub fn raise(&self, tip: Tip, again: bool) -> bool {
         let (is_whole, failures) = &mut *self.writing.lock();
-        if self.tip() >= Some(tip) {
-            return;
+        if self.tip() >= Some(tip) && !again {
+            return true;
         }
+        let tip = tip.max(self.tip().unwrap_or_default());
         let written = self.write(tip, *is_whole);
         *is_whole = written.is_ok();
         match written {
@@ -76,6 +77,7 @@ impl Note {
             }
             Err(_) => {}
         }
+        *is_whole
     }
 
     fn write(&self, Tip { term, position }: Tip, is_whole: bool) -> anyhow::Result<()> {

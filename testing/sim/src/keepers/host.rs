@@ -210,12 +210,14 @@ impl Host for Machine {
         self.scene.server(self.id).noted
     }
 
-    async fn note(&self, tip: Tip) {
-        if self.noted() < Some(tip) {
-            self.scene.travel().await;
-            let mut server = self.scene.server(self.id);
-            server.noted = server.noted.max(Some(tip).filter(|_| server.disk_failures == 0));
+    async fn note(&self, tip: Tip, again: bool) -> bool {
+        if self.noted() >= Some(tip) && !again {
+            return true;
         }
+        self.scene.travel().await;
+        let mut server = self.scene.server(self.id);
+        server.noted = server.noted.max(Some(tip).filter(|_| server.disk_failures == 0));
+        server.disk_failures == 0
     }
 
     fn migrate(

@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 use surefoot::server::api::MAX_BULK;
 
 use crate::site::{Doors, Site, door, doors};
-use crate::studio::wait_until;
 
 on_both_stores!(
     a_backup_has_the_facts_of_one_moment,
@@ -82,27 +81,19 @@ fn a_restore_that_finds_facts_in_its_way_changes_nothing_or_leaves_only_those_ou
     assert_eq!(site.doors(), now);
 }
 
-fn a_restore_whose_facts_could_not_be_confirmed_changes_nothing(mut site: Site) {
-    site.stop();
-    site.start(5);
-    let up = || {
-        let status = site.admin().status().ok().filter(|it| it.is_served())?;
-        let loads = status.servers.iter().flat_map(|it| it.loads.first());
-        Some(loads.filter(|it| it.condition != surefoot_node::status::Condition::Down).count())
-    };
-    wait_until("five serve", || up() == Some(5));
+fn a_restore_whose_facts_could_not_be_confirmed_changes_nothing(site: Site) {
     site.put(&doors([("gate", 1, 1)]));
     site.cli("backup saved", 0);
     site.put(&doors([("gate", 1, 2)]));
-    for id in [4, 3, 2] {
-        wait_until("all is protected", || site.admin().status().is_ok_and(|it| it.is_protected()));
-        site.studio.signal(id, "TERM");
-        wait_until("the others serve", || up() == Some(id.into()));
+    // Every shard is served, but three disks of four can note no change of facts.
+    let cluster = site.admin().cluster().unwrap().id;
+    for id in 0..3 {
+        let note = site.studio.path(&format!("data-{id}/facts-{cluster:016x}.json"));
+        fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
     }
-    site.studio.signal(1, "KILL");
     let (era, said) = (site.era(), site.cli("restore saved", 1));
     assert_eq!((site.era(), site.doors()), (era, doors([("gate", 1, 2)])));
-    assert!(said.contains("nothing was done") && said.contains("no leader answered"), "{said}");
+    assert!(said.contains("nothing was done") && said.contains("too few servers"), "{said}");
 }
 
 fn more_facts_than_one_request_takes_can_have_changed_places(site: Site) {

@@ -63,11 +63,6 @@ impl Site {
         self.studio.serve(server);
     }
 
-    /// Starts so many servers, and does not wait.
-    pub fn start(&mut self, count: u8) {
-        self.studio.start(server, count);
-    }
-
     /// Stops the servers, and leaves the store running.
     pub fn stop(&mut self) {
         self.with_store_at_rest(|_| {});
