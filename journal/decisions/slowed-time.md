@@ -85,5 +85,10 @@ One input did break the target's own assertion, in older code: after a malformed
 - **Only a leader can slow its clients.** If links lose about nine packets in ten at once, followers suspect their leaders, no takeover completes, and nobody tells the clients. In the simulator, a queue at 12 and 20 times capacity applied next to nothing until it ended.
   The replicas of a shard without a leader could tell them, and a slowed client's Joins would have to be rarer too.
 - **Fillers can come before time is slowed,** if a shortage stops play for 2.3 s before the controller has acted.
+- **Fillers can go on in a lasting shortage.** A tester, a model, left four real servers CPU for 60% of 60 players' inputs, for 16 s. In four runs, 1,178 to 3,020 steps were fillers, against 5,269 in one run of `5205a21d`. The rate swung between 45% and 100%.
+  Probably the first seconds at the full rate fill each bank, and every swing back overflows it. That was not traced. Taking the banked credit back from all players when time is slowed might cure it.
+- **W1 does not hold in slowed time.** The world's time trails by the bank, of up to 2.4 s, and by up to a second more. The checker allows that second. Taking the bank back would cure this too.
+- **Clients can deepen a real overload.** The controller steers by the inputs that are applied, so on a congested worker, withheld inputs lower the rate.
+- **Only the simulator asks whether time was slowed with cause.** On real servers the lab holds a session to the rate that is named, and only T1 counts the inputs that were not made.
 - **A client that ignores the rate** gets no more steps, but its packets still fill the link.
 - **Neighbours in slowed time** are drawn with stops, since a watcher plays their ticks back at the full rate.

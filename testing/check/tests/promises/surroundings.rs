@@ -6,11 +6,11 @@ use puck::{Input, Puck, State};
 use surefoot_check::{Audit, Checker, Findings, Promise, Sent};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Era, FactBytes, Game, Region, TICK, Time, WorldTime, WorldUpdate};
+use surefoot_game::{Era, FactBytes, Game, Region, TICK, Tick, Time, WorldTime, WorldUpdate};
 use surefoot_node::admin::Player;
 use surefoot_node::outbox::ToldStep;
-use surefoot_wire::state::{Account, Downlink, Newest, Outgoing, Payload, Reply};
-use surefoot_wire::{Epoch, Key};
+use surefoot_wire::state::{Account, Downlink, Mark, Newest, Outgoing, Payload, Reply};
+use surefoot_wire::{Epoch, Key, TimeRate};
 
 use crate::rig::{HONEST, Rig, SESSION};
 
@@ -155,6 +155,40 @@ fn told_updates_are_replayed_in_an_era_that_nobody_saw() {
     let findings = judge_unseen_era(|_| {});
     assert_eq!((findings.states_undecided, broken(findings)), (0, vec![]));
     assert_eq!(judge_unseen_era(|state| state.position[0] += 1).honest_states_undecided, 1);
+}
+
+/// A login's filler sets the world's time so many ticks behind the cluster's.
+fn judge_trailing(behind: u64, percent: u8) -> Vec<Promise> {
+    const UNIX_MS: u64 = 1_800_000_000_000;
+    let (game, key, now) = (Arc::new(Puck::new(0)), Key([1; 16]), Time(1_000_000_000));
+    let (mut audit, mut state) = (Audit::new(game.clone()), game.spawn(SESSION));
+    let mut checker = Checker::new(&mut audit, SESSION, HONEST);
+    audit.set_date(UNIX_MS);
+    checker.client_started(&mut audit, now, 0);
+    let (tick, clock) = (Tick(1), WorldTime::from_unix_ms(UNIX_MS + now.millis()));
+    let update = WorldUpdate::SetTime(WorldTime(clock.0 - behind - 1));
+    game.surroundings().unwrap().apply(bytes_of_mut(&mut state), tick, &update);
+    let rest = game.filler(&state);
+    game.step(&mut state, &rest);
+    let rate = TimeRate::from_percent(percent);
+    let account = Account { tick, fillers: 1, skipped_ticks: 3, rate, ..Account::default() };
+    let (marks, mut packet) = (&[Mark::Fillers { first: tick, last: tick }], Vec::new());
+    let outgoing = Outgoing { account, marks, state: bytes_of(&state), payload: Payload::Whole };
+    outgoing.write(Downlink { key: &key, epoch: Epoch(1), number: 1 }, &mut packet);
+    let reply = Reply::open(&mut packet, &key, &Newest::default()).unwrap();
+    let heard = Event::Heard(&reply, None);
+    checker.client_event(&mut audit, now, 0, ([127, 0, 0, 1], 1).into(), &heard);
+    broken(audit.findings().clone())
+}
+
+#[test]
+fn the_world_time_may_trail_by_a_second_more_only_in_slowed_time() {
+    for (behind, percent) in [(20, 100), (90, 50)] {
+        assert_eq!(judge_trailing(behind, percent), []);
+    }
+    for (behind, percent) in [(90, 100), (130, 50)] {
+        assert_eq!(judge_trailing(behind, percent), [Promise::W1]);
+    }
 }
 
 /// Real servers tell of none.
