@@ -58,3 +58,4 @@ A test that is wrong may be replaced only by one as strict. Each page says which
 | [A thirty-fourth check](thirty-fourth-check.md) | The checks that were loosened before `9f52cbd2`. Fifteen could still hide a bug, and three were narrowed |
 | [A thirty-fifth check](thirty-fifth-check.md) | What changed with the quorum of facts, erased commands and the log's priority. Ten changes were laxer, and nine are strict again |
 | [A thirty-sixth check](thirty-sixth-check.md) | What changed with dates, restores and the client's keys. One change was laxer, and is strict again. One case of a deleted script has no test |
+| [A thirty-seventh check](thirty-seventh-check.md) | What changed with slowed time, three followers, deadlines and the head of the facts. One weakened test had hidden a bug, and eight gaps are left |
