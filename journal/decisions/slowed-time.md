@@ -59,7 +59,8 @@ The simulator's story `overload` cut a resource of four servers with 400 players
 Slowing had the higher mean in nine cells of eleven, and always recovered within 4 s. Parking must tell every player twice in each round, and its load comes in lumps of a shard. Slow motion also looks better than a stop of a second.
 The comparison favours slowing in two ways: the controller had been tuned for it, and single players were not parked, which would be smoother but needs a log entry for each turn.
 
-Parking has one real advantage. A slowed player falls behind the world's time with every step, and a step that sets that time is logged with its whole state. So in slowed time it is set only once it trails by a second.
+Parking has one real advantage. A slowed player falls behind the world's time with every step, and a step that sets that time is logged with its whole state. At first it was therefore set only once it trailed by a second, and the checker was made to allow that. That broke W1, and loosened its judge.
+The judge is as it was again, and the time is set for every 35 ticks lost, which is what W1 leaves room for. A game with a world's clock thus logs up to three whole states a second for each slowed player, where it logged one. No other game pays.
 
 ## What slowing needed beyond a slower clock
 
@@ -87,7 +88,6 @@ One input did break the target's own assertion, in older code: after a malformed
 - **Fillers can come before time is slowed,** if a shortage stops play for 2.3 s before the controller has acted.
 - **Fillers can go on in a lasting shortage.** A tester, a model, left four real servers CPU for 60% of 60 players' inputs, for 16 s. In four runs, 1,178 to 3,020 steps were fillers, against 5,269 in one run of `5205a21d`. The rate swung between 45% and 100%.
   Probably the first seconds at the full rate fill each bank, and every swing back overflows it. That was not traced. Taking the banked credit back from all players when time is slowed might cure it.
-- **W1 does not hold in slowed time.** The world's time trails by the bank, of up to 2.4 s, and by up to a second more. The checker allows that second. Taking the bank back would cure this too.
 - **Clients can deepen a real overload.** The controller steers by the inputs that are applied, so on a congested worker, withheld inputs lower the rate.
 - **Only the simulator asks whether time was slowed with cause.** On real servers the lab holds a session to the rate that is named, and only T1 counts the inputs that were not made.
 - **A client that ignores the rate** gets no more steps, but its packets still fill the link.

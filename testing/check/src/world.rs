@@ -14,8 +14,6 @@ use crate::world_updates::Briefing;
 const MOST_AHEAD: u64 = 25;
 /// How far a player's time may trail, beyond the credit that it has yet to spend.
 const MOST_BEHIND: u64 = 25;
-/// While its time is slowed, it is set forward only once it trails by so much more.
-const MORE_BEHIND_WHEN_SLOWED: u64 = 100;
 /// A bank this full may have overflowed since the last step.
 const NEARLY_FULL_CREDIT: u8 = 230;
 
@@ -47,7 +45,7 @@ impl World {
         &self,
         game: &G,
         (asked, now): (Option<Time>, Time),
-        (account, is_slowed): (&Account, bool),
+        account: &Account,
         state: &G::State,
     ) -> Verdict {
         let (Some(layout), Some(began)) = (game.surroundings(), self.began_unix_ms) else {
@@ -60,10 +58,7 @@ impl World {
         if ahead > MOST_AHEAD {
             broken(Promise::W1, format!("its world time is {ahead} ticks ahead"))
         } else if account.credit < NEARLY_FULL_CREDIT
-            && behind
-                > u64::from(account.credit)
-                    + MOST_BEHIND
-                    + MORE_BEHIND_WHEN_SLOWED * u64::from(is_slowed)
+            && behind > u64::from(account.credit) + MOST_BEHIND
         {
             broken(Promise::W1, format!("its world time is {behind} ticks behind"))
         } else {

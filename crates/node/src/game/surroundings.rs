@@ -12,8 +12,8 @@ use crate::facts::{Fact, Facts};
 /// a failover costs the shard's, then make it neither jump nor trail by more than the grace.
 const SLACK: u64 = 5;
 /// A player whose time is slowed falls behind with every step, and a step that sets the time is logged
-/// with its whole state. So its time is set only once it trails by this many ticks.
-const TRAILS_WHEN_SLOWED: u64 = 100;
+/// with its whole state. So its time may use up the head start, and 15 ticks of the 25 that W1 allows.
+const TRAILS_WHEN_SLOWED: u64 = 30;
 /// A time that is so many ticks ahead was set while most servers' clocks were wrong.
 const WRONGLY_AHEAD: u64 = 100;
 

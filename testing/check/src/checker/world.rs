@@ -59,8 +59,7 @@ impl<G: Playtest> Checker<G> {
         account: &Account,
     ) -> Verdict {
         let (game, tick, state) = (&**game, self.chain.tick, &self.chain.state);
-        let times = (started_at.max(self.chain.newest_applied), now);
-        world.check(game, times, (account, self.lag.is_slowed(account)), state)?;
+        world.check(game, (started_at.max(self.chain.newest_applied), now), account, state)?;
         let Some((from, before)) = old_head.filter(|(at, _)| at.era() == tick.era()) else {
             self.facts_seen = 0;
             return Ok(());

@@ -182,12 +182,10 @@ fn judge_trailing(behind: u64, percent: u8) -> Vec<Promise> {
 }
 
 #[test]
-fn the_world_time_may_trail_by_a_second_more_only_in_slowed_time() {
-    for (behind, percent) in [(20, 100), (90, 50)] {
-        assert_eq!(judge_trailing(behind, percent), []);
-    }
-    for (behind, percent) in [(90, 100), (130, 50)] {
-        assert_eq!(judge_trailing(behind, percent), [Promise::W1]);
+fn the_world_time_may_trail_no_further_in_slowed_time() {
+    for percent in [100, 50] {
+        assert_eq!(judge_trailing(20, percent), []);
+        assert_eq!(judge_trailing(30, percent), [Promise::W1]);
     }
 }
 
