@@ -8,9 +8,10 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Instant;
 
-use surefoot_types::disk::{Batch, Event, Op};
+use surefoot_types::disk::{Batch, BatchNumber, Event, Op};
 use surefoot_wire::ShardId;
 
+use crate::backlog::Backlog;
 use crate::directory::{Directory, HEAD};
 use crate::error::Fault;
 use crate::head::Head;
@@ -19,6 +20,8 @@ use crate::shared::{Shared, footprint};
 
 /// After a stall, the backlog goes out in frames of about this size so that its memory goes too.
 const FRAME_BYTES: usize = 4 << 20;
+/// A disk is far behind once its backlog is over one part in so many of the most that it may have.
+const FAR_BEHIND: usize = 8;
 /// The largest single write, and so all the memory that a frame takes.
 const WRITE_BLOCKS: usize = 64;
 
@@ -96,33 +99,40 @@ impl Journal {
         if shared.options.copies_last_frame {
             self.writer = self.writer.with_copies();
         }
-        let (mut queued, mut group) = (Vec::new(), Vec::new());
+        let (mut queued, mut backlog, mut group) = (Vec::new(), Backlog::default(), Vec::new());
         while shared.failure().is_none() {
             let closing = shared.closing.load(Acquire);
             shared.dequeue(&mut queued);
-            match (queued.is_empty(), closing) {
-                (true, true) => return Ok(self.head_file.sync_data()?),
-                (true, false) => std::thread::park(),
-                (false, _) => {}
-            }
+            queued.drain(..).for_each(|it| backlog.push(it));
+            let is_far_behind =
+                shared.backlog_bytes.load(Relaxed) > shared.options.max_backlog_bytes / FAR_BEHIND;
             let mut group_bytes = 0;
-            for draft in queued.drain(..) {
+            while group_bytes < FRAME_BYTES
+                && let Some(draft) = backlog.pop()
+            {
                 group_bytes += footprint(&draft);
-                let batch = draft.finish();
+                let mut batch = draft.finish();
                 check_ranges(&batch)?;
+                backlog.thin(&mut batch, is_far_behind);
                 group.push(batch);
-                if group_bytes >= FRAME_BYTES {
-                    self.commit(shared, &mut group, std::mem::take(&mut group_bytes))?;
-                }
             }
-            self.commit(shared, &mut group, group_bytes)?;
+            match group.last().map(|it| backlog.covered(it.number)) {
+                Some(covered) => self.commit(shared, &mut group, group_bytes, covered)?,
+                None if closing => return Ok(self.head_file.sync_data()?),
+                None => std::thread::park(),
+            }
         }
         Ok(())
     }
 
     /// `bytes` is what the group has added to the backlog.
-    fn commit(&mut self, shared: &Shared, group: &mut Vec<Batch>, bytes: usize) -> io::Result<()> {
-        let Some(last) = group.last().map(|batch| batch.number) else { return Ok(()) };
+    fn commit(
+        &mut self,
+        shared: &Shared,
+        group: &mut Vec<Batch>,
+        bytes: usize,
+        covered: BatchNumber,
+    ) -> io::Result<()> {
         // First, because the same frame may replace or forget the replica.
         group.iter().try_for_each(|batch| set_aside(shared, batch))?;
         if group.iter().any(|batch| !batch.ops.is_empty()) {
@@ -134,7 +144,7 @@ impl Journal {
             shared.recycle(batch);
         }
         shared.backlog_bytes.fetch_sub(bytes, Relaxed);
-        shared.emit(Event::Synced(last));
+        shared.emit(Event::Synced(covered));
         Ok(())
     }
 

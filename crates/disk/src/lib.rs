@@ -1,5 +1,6 @@
 //! One worker's disk: [`surefoot_types::disk`] on real files. It never looks inside the bytes.
 
+mod backlog;
 mod directory;
 mod disk;
 mod error;

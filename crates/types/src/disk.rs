@@ -43,8 +43,8 @@ impl Op {
     }
 }
 
-/// Requests that take effect in order. After a crash the disk holds a prefix of all the ops that
-/// it was given, which includes every batch that it reported as synced.
+/// Requests that take effect in order. After a crash the disk holds a prefix of each shard's
+/// ops, which includes every batch that it reported as synced.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     /// This batch's place in the order.
