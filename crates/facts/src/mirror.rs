@@ -10,6 +10,7 @@ use crate::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 use crate::markers::{
     ACCEPTED_LOSS, FENCE, Fence, RENEWED, REPLACED, TERM, TORN, is_marker, is_termless,
 };
+use crate::receipts;
 
 /// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
 const DELETIONS_KEPT_US: u64 = 3_600_000_000;
@@ -114,10 +115,15 @@ impl Mirror {
         held.map(|(_, (_, it))| it).filter(|it| it.value.is_some())
     }
 
-    /// How many facts have a later value here than the other log knows of.
-    pub fn count_unknown_to(&self, other: &Mirror) -> usize {
-        let known = |name| other.record(name).map_or(other.head.purged, |it| it.revision);
-        self.after("").filter(|it| it.revision > known(&it.name)).count()
+    /// The names of the facts that have a later change here than the other log knows of.
+    pub fn unknown_to(&self, other: &Mirror) -> Vec<&str> {
+        let is_unknown = |ours: &&Record| match other.record(&ours.name) {
+            Some(theirs) => ours.revision > theirs.revision,
+            None => ours.value.is_some() && ours.revision > other.head.purged,
+        };
+        let is_fact = |it: &&Record| !is_marker(&it.name) && !it.name.starts_with(receipts::PREFIX);
+        let records = self.by_name.values().map(|(_, it)| it).filter(is_fact);
+        records.filter(is_unknown).map(|it| it.name.as_str()).collect()
     }
 
     /// The last that a patch of `cluster` has put in the log.

@@ -1,11 +1,15 @@
 //! Merging two copies of the store between which a patch or an adoption came.
 
+use surefoot_facts::{Mirror, Value};
+use surefoot_game::Region;
 use surefoot_node::status::StoreHealth;
+use surefoot_store::FactsPort;
 
 use crate::patches::{NEXT, as_server, patch};
 use crate::rig::Rig;
 use crate::stopping::lose_the_coordinator;
 use crate::store::{VOUCHED, adopt, change, copy_dir, swap_store, wait_for_health};
+use crate::wait_until;
 
 /// Keeps the store as `later`, and puts `old` in its place.
 fn go_back(rig: &mut Rig) {
@@ -54,4 +58,33 @@ fn a_copy_with_writes_that_an_adoption_gave_up_is_not_called_old() {
     wait_for_health(&rig, StoreHealth::Foreign);
     adopt(&rig, 0, VOUCHED).unwrap();
     assert!(merge_later(&rig, rig.program).unwrap_err().contains("no merge undoes an adoption"));
+}
+
+/// Puts a fact into the running store outside any term, as `5205a21d` did.
+fn put_as_an_earlier_build(rig: &Rig, name: &str, revision: u64) -> Mirror {
+    let store =
+        surefoot_store::Client::new(&rig.configs[0].store, rig.secrets.for_store()).unwrap();
+    wait_until("the store has started", || store.describe().is_ok());
+    let cluster = store.describe().unwrap().unwrap().cluster.id;
+    let (mut port, mut mirror) = (FactsPort::new(&store), Mirror::default());
+    port.catch_up(cluster, &mut mirror).unwrap();
+    let value = Value { region: Region::EVERYWHERE, game_version: 1, bytes: Vec::new() };
+    port.append(mirror.append(cluster, 0, revision, [(name.into(), Some(value))])).unwrap();
+    port.catch_up(cluster, &mut mirror).unwrap();
+    mirror
+}
+
+#[test]
+fn no_merge_overwrites_a_fact_that_an_earlier_build_may_have_confirmed() {
+    let mut rig = Rig::started(3);
+    rig.stop_all();
+    swap_store(&mut rig, |rig| copy_dir(rig, "store", "old"));
+    put_as_an_earlier_build(&rig, "gate", 2_000);
+    go_back(&mut rig);
+    put_as_an_earlier_build(&rig, "door", 1_000);
+    let refusal = merge_later(&rig, rig.program).unwrap_err();
+    assert!(refusal.contains("own changes of door."), "{refusal}");
+    // Now the player store's are the later ones.
+    assert!(put_as_an_earlier_build(&rig, "lift", 3_000).get("door").is_some());
+    assert!(merge_later(&rig, rig.program).unwrap().contains("which stay out: gate."));
 }

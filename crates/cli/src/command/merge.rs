@@ -128,20 +128,29 @@ impl LaterFacts {
         read.context("cannot read the other copy's facts")?;
         port.catch_up(cluster, &mut ours)?;
         if !theirs.is_torn() && (ours.is_torn() || theirs.tip() > ours.tip()) {
+            let at_stake = ours.unknown_to(&theirs);
+            ensure!(
+                at_stake.is_empty() || !may_be_forked(&ours),
+                "nothing was done: the other copy's facts are the later ones, but an earlier build \
+                 may have confirmed the player store's own changes of {}. Have the servers use the \
+                 other copy, and merge this one into that",
+                at_stake.join(", ")
+            );
             port.catch_up(cluster, &mut theirs)?;
             return Ok(Some(LaterFacts { port, cluster, mirror: theirs }));
         }
-        let count = theirs.count_unknown_to(&ours);
-        if count > 0 {
-            // Builds without terms could confirm changes in two copies at once.
-            let why = match theirs.tip().term {
-                0 => "An earlier build may have confirmed them: keep that copy, and put them again",
-                _ => "They were never confirmed, or were given up",
-            };
-            say(&format!(
-                "The other copy has values of {count} facts which the player store has gone on \
-                 without, and which stay out. {why}."
-            ))?;
+        match &theirs.unknown_to(&ours)[..] {
+            [] => {}
+            names if may_be_forked(&theirs) => say(&format!(
+                "The other copy has changes of these facts, which stay out: {}. An earlier build may \
+                 have confirmed them: keep that copy, and make them again.",
+                names.join(", ")
+            ))?,
+            names => say(&format!(
+                "The other copy has changes of {} facts which the player store has gone on without, \
+                 and which stay out. They were never confirmed, or were given up.",
+                names.len()
+            ))?,
         }
         Ok(None)
     }
@@ -150,10 +159,10 @@ impl LaterFacts {
         say(
             "The other copy has later changes of facts. The player store takes all facts from there.",
         )?;
-        match self.mirror.behind().map_or(0, |ours| ours.count_unknown_to(&self.mirror)) {
+        match self.mirror.behind().map_or(0, |ours| ours.unknown_to(&self.mirror).len()) {
             0 => Ok(()),
             count => say(&format!(
-                "It gives up its own values of {count} facts, which the other copy has gone on \
+                "It gives up its own changes of {count} facts, which the other copy has gone on \
                  without: keep a dump of it."
             )),
         }
@@ -170,6 +179,11 @@ impl LaterFacts {
         }
         say("The facts were taken.")
     }
+}
+
+/// Builds without terms could confirm changes in two copies at once.
+fn may_be_forked(copy: &Mirror) -> bool {
+    copy.tip().term == 0 && !copy.is_torn()
 }
 
 fn take(store: &Client, other: &Client, cluster: u64, later: &[LaterShard]) -> Result<()> {
