@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Time, prefetch_blocks, prefetch_start};
+use surefoot_game::{Game, Time, prefetch_start};
 use surefoot_wire::Slot;
 
 use super::input::pending::PendingReplies;
 use super::input::sweep::Sweep;
+use super::input::whereabouts::Whereabouts;
 use super::local_session::LocalSession;
 use super::login::request::VoidCookies;
 use super::store::reads::Reads;
@@ -77,27 +78,19 @@ impl Players {
         self.local(slot).hot.replied_tick()
     }
 
-    #[inline(always)]
-    pub fn prefetch_head<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
-        replica.sessions.prefetch(slot);
-        self.locals
-            .get(usize::from(slot.0))
-            .inspect(|local| prefetch_start(*local, size_of_val(&local.hot)));
-    }
-
     /// For a sweep.
     #[inline(always)]
     pub(super) fn prefetch_visit<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
-        replica.sessions.prefetch(slot);
+        Whereabouts::of(Some((self, replica)), slot).prefetch_head();
         prefetch_start(&self.local(slot).hot, 64);
         prefetch_start(&self.local(slot).path, 64);
     }
 
+    /// Starts to fetch what lies behind a session's own pointers.
     #[inline(always)]
-    pub fn prefetch_step<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
-        if let Some(session) = replica.sessions.get(slot) {
-            prefetch_blocks(bytes_of(&session.state), session.likely_footprint);
-            self.local(slot).hot.prefetch_step(bytes_of(&session.state));
+    pub fn prefetch_unconfirmed<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
+        if let Some(local) = self.locals.get(usize::from(slot.0)) {
+            local.hot.prefetch_unconfirmed(|| replica.sessions.get(slot).map(|it| bytes_of(&it.state)));
         }
     }
 

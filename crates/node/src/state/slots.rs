@@ -3,10 +3,10 @@
 //! A leader visits its sessions in no order, so each page that they lie on costs it a walk of the page
 //! tables. Allocated one by one, they would lie among those that it only follows, on three times as many.
 
-use surefoot_game::{Game, prefetch_start};
+use surefoot_game::{Address, Game};
 use surefoot_wire::Slot;
 
-use super::session::{HOT_BYTES, Session};
+use super::session::Session;
 
 /// So many sessions are one allocation.
 const GROUP: usize = 16;
@@ -51,10 +51,10 @@ impl<G: Game> Slots<G> {
         self.groups.get_mut(at / GROUP)?.as_mut()?[at % GROUP].as_mut()
     }
 
-    /// Starts to fetch what every input touches of a session beside its state.
+    /// Where its session is or would be.
     #[inline(always)]
-    pub fn prefetch(&self, slot: Slot) {
-        self.place(slot).inspect(|place| prefetch_start(*place, HOT_BYTES));
+    pub fn address(&self, slot: Slot) -> Option<Address> {
+        self.place(slot).map(Address::of)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Session<G>> {

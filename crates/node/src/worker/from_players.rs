@@ -9,8 +9,10 @@ use surefoot_wire::{Kind, ShardId, Slot};
 
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
+use crate::io::by_shard::ByShard;
 use crate::io::outbox::{Outbox, PlayerAddress};
 use crate::serve::input::inputs;
+use crate::serve::input::whereabouts::Whereabouts;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
 #[derive(Clone, Copy)]
@@ -18,6 +20,36 @@ pub(super) struct Place {
     pub shard: ShardId,
     pub slot: Slot,
     pub packet: u32,
+}
+
+/// Scratch space.
+#[derive(Default)]
+pub(super) struct Stages {
+    places: Vec<Place>,
+    by_slot: Vec<Place>,
+    by_shard: ByShard<Place>,
+    ahead: Ahead,
+}
+
+#[derive(Default)]
+struct Ahead {
+    whereabouts: Vec<Whereabouts>,
+    openers: Vec<Opener>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Prepared<'a> {
+    whereabouts: &'a [Whereabouts],
+    openers: &'a [Opener],
+    first: usize,
+}
+
+pub(crate) fn knob(nth: usize) -> usize {
+    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+        let name = std::env::args().next().unwrap();
+        name.split_once('=').map_or("0,12,256,2,0", |it| it.1).split(',').map(|it| it.parse().unwrap()).collect()
+    });
+    K[nth]
 }
 
 /// Each run has the packets of one shard.
@@ -40,11 +72,11 @@ impl<G: Game> Worker<G> {
 
     /// Takes packets from the players' port. It may overwrite them.
     ///
-    /// Inputs are handled shard by shard, each shard's in the order in which they came. Joins follow.
+    /// Inputs are handled shard by shard, each session's in the order in which they came. Joins follow.
     pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
         self.cx.env.now = now;
-        let ((mut places, mut by_shard), mut joins) =
-            (std::mem::take(&mut self.arrivals), Vec::new());
+        let (mut stages, mut joins) = (self.stages.take().unwrap_or_default(), Vec::new());
+        let Stages { places, by_shard, ahead, by_slot } = &mut *stages;
         places.clear();
         for (PlayerPacket { bytes, .. }, packet) in batch.iter().zip(0..) {
             match (Kind::of(bytes), Header::read(bytes)) {
@@ -58,33 +90,62 @@ impl<G: Game> Worker<G> {
                 _ => self.count_drops(Dropped::Malformed, 1),
             }
         }
-        self.handle_inputs(by_shard.sort(&places, |it| it.shard), batch, out);
-        self.arrivals = (places, by_shard);
+        if knob(0) == 1 {
+            let mut starts = [0u32; 256];
+            places.iter().for_each(|it| starts[usize::from(it.slot.0 as u8)] += 1);
+            let mut next = 0;
+            for it in &mut starts { next += std::mem::replace(it, next); }
+            places.clone_into(by_slot);
+            for it in by_slot.iter() {
+                let at = &mut starts[usize::from(it.slot.0 as u8)];
+                places[*at as usize] = *it;
+                *at += 1;
+            }
+        }
+        self.handle_inputs(by_shard.sort(places, |it| it.shard), batch, ahead, out);
+        self.stages = Some(stages);
         for at in joins {
             _ = self.handle_join(&mut batch[at], out).map_err(|why| self.count_drops(why, 1));
         }
     }
 
-    /// Left to itself, an input would spend much of its time waiting for its session's memory. So the
-    /// heads of a group's sessions are fetched while the group before is handled. They are asked for
-    /// together, because each may first need a walk of the page tables, which holds up all that follows
-    /// it but another walk. The parts of a state that a step touches are fetched one packet ahead.
-    fn handle_inputs(&mut self, places: &[Place], batch: &mut [PlayerPacket], out: &mut Outbox) {
-        let mut opener = self.opener.take().unwrap_or_default();
-        let (mut ahead, mut done) = (places.chunks(BATCH), 0);
-        self.prefetch_heads(ahead.next().unwrap_or_default());
-        places.first().inspect(|it| self.prefetch_step(it));
-        for group in places.chunks(BATCH) {
-            self.prefetch_heads(ahead.next().unwrap_or_default());
-            self.open_copies(group, batch, &mut opener);
+    /// The same for packets that have piled up. A session gets one reply for all of its own.
+    pub fn handle_backlog(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
+        self.answers.are_merged = true;
+        self.handle_players(now, batch, out);
+        self.answers.are_merged = false;
+    }
+
+    fn handle_inputs(
+        &mut self,
+        places: &[Place],
+        batch: &mut [PlayerPacket],
+        ahead: &mut Ahead,
+        out: &mut Outbox,
+    ) {
+        ahead.whereabouts.clear();
+        for run in runs(places) {
+            let led = self.shards[usize::from(run[0].shard.0)].led();
+            ahead.whereabouts.extend(run.iter().map(|it| Whereabouts::of(led, it.slot)));
+        }
+        ahead.whereabouts.iter().take(knob(1)).for_each(|it| { it.prefetch_head(); it.prefetch_local() });
+        let mut done = 0;
+        for group in places.chunks(knob(2)) {
+            self.open_copies(group, batch, (ahead, done));
+            let first = done;
+            ahead.whereabouts[done..].iter().take(knob(3)).for_each(Whereabouts::prefetch_state::<G>);
             for run in runs(group) {
-                places.get(done + run.len()).inspect(|it| self.prefetch_step(it));
+                places.get(done + run.len()).inspect(|it| self.prefetch_run(it));
                 let mut rest = run;
                 while let [Place { shard, slot, packet }, ..] = *rest {
                     let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
-                    let copies = Some((&*opener, done % BATCH));
+                    let prepared = Prepared {
+                        whereabouts: ahead.whereabouts.get(done + knob(3)..).unwrap_or_default(),
+                        openers: &ahead.openers,
+                        first: done - first,
+                    };
                     let handled = match takes_turns {
-                        false => self.handle_run(rest, batch, copies, out),
+                        false => self.handle_run(rest, batch, prepared, out),
                         true if self.keep_if_costly(
                             (shard, slot),
                             &batch[packet as usize],
@@ -93,69 +154,72 @@ impl<G: Game> Worker<G> {
                         {
                             1
                         }
-                        true => self.handle_run(&rest[..1], batch, copies, out),
+                        true => self.handle_run(&rest[..1], batch, prepared, out),
                     };
                     (done, rest) = (done + handled, &rest[handled..]);
                 }
             }
         }
-        self.opener = Some(opener);
     }
 
-    #[inline(never)]
-    fn prefetch_heads(&self, group: &[Place]) {
-        for run in runs(group) {
-            if let Some((players, replica)) = self.shards[usize::from(run[0].shard.0)].led() {
-                run.iter().for_each(|it| players.prefetch_head(replica, it.slot));
-            }
-        }
-    }
-
-    fn prefetch_step(&self, place: &Place) {
-        if let Some((players, replica)) = self.shards[usize::from(place.shard.0)].led() {
-            players.prefetch_step(replica, place.slot);
+    fn prefetch_run(&self, first: &Place) {
+        if let Some((players, replica)) = self.shards[usize::from(first.shard.0)].led() {
+            if knob(4) & 4 == 0 { players.prefetch_unconfirmed(replica, first.slot); }
             replica.prefetch_batch();
         }
     }
 
-    /// Opens copies of a group's packets together, each as its session would open it now.
+    /// Opens copies of a group's packets together, each as its session would open it now. So many
+    /// places come before the group.
     #[inline(never)]
-    fn open_copies(&self, group: &[Place], batch: &[PlayerPacket], opener: &mut Opener) {
-        let (is_worth_it, mut lanes) = (group.len() > 1 && lanes::are_available(), 0..0);
+    fn open_copies(&self, group: &[Place], batch: &[PlayerPacket], (ahead, before): (&mut Ahead, usize)) {
+        let Ahead { whereabouts, openers } = ahead;
+        let (whereabouts, mut nth) = (&mut whereabouts[before..], 0);
+        openers.resize_with(openers.len().max(group.len().div_ceil(BATCH)), Opener::default);
+        let is_worth_it = group.len() > 1 && lanes::are_available();
+        let (lead, locals) = (knob(1), knob(4) & 4 == 0);
         for run in runs(group) {
-            lanes = lanes.end..lanes.end + run.len();
             let Some((players, replica)) = self.shards[usize::from(run[0].shard.0)].led() else {
+                nth += run.len();
                 continue;
             };
-            if self.cx.env.extrapolation == 0 {
-                // What deltas are made from lies behind one more pointer than a state does.
-                run.iter().for_each(|it| players.prefetch_changes(it.slot));
-            }
-            if !is_worth_it {
-                continue;
-            }
-            for (place, lane) in run.iter().zip(lanes.clone()) {
-                let packet = &*batch[place.packet as usize].bytes;
-                if let Ok(header) = Header::read(packet)
-                    && let Some(session) = replica.sessions.get(place.slot)
-                    && let Some(connection) = &session.connection
-                {
-                    let nonce = header.expand(connection.number_seen, session.tick, 0).nonce();
-                    opener.add(lane, &connection.key, &nonce, packet, header.size());
+            for place in run {
+                if let Some(later) = whereabouts.get(nth + lead) {
+                    later.prefetch_head();
+                    if locals {
+                    later.prefetch_local();
+                    }
                 }
+                if self.cx.env.extrapolation == 0 {
+                    // What deltas are made from lies behind one more pointer than a state does.
+                    players.prefetch_changes(place.slot);
+                }
+                if let Some(session) = replica.sessions.get(place.slot) {
+                    whereabouts[nth].footprint = session.likely_footprint;
+                    let packet = &*batch[place.packet as usize].bytes;
+                    if is_worth_it
+                        && let Ok(header) = Header::read(packet)
+                        && let Some(connection) = &session.connection
+                    {
+                        let nonce = header.expand(connection.number_seen, session.tick, 0).nonce();
+                        let opener = &mut openers[nth / BATCH];
+                        opener.add(nth % BATCH, &connection.key, &nonce, packet, header.size());
+                    }
+                }
+                nth += 1;
             }
         }
-        opener.open();
+        openers[..group.len().div_ceil(BATCH)].iter_mut().for_each(Opener::open);
     }
 
-    /// Handles packets for one shard, and returns how many: it stops after one that has made the guard
-    /// time all steps. `copies` says where the first one's opened copy is.
+    /// Steps and then answers packets for one shard, and returns how many: it stops after one that has
+    /// made the guard time all steps.
     #[inline(never)]
     pub(super) fn handle_run(
         &mut self,
         run: &[Place],
         batch: &mut [PlayerPacket],
-        copies: Option<(&Opener, usize)>,
+        Prepared { whereabouts, openers, first }: Prepared,
         out: &mut Outbox,
     ) -> usize {
         let shard = &mut self.shards[usize::from(run[0].shard.0)];
@@ -165,16 +229,24 @@ impl<G: Game> Worker<G> {
             outcome.unwrap_or_else(|why| self.count_drops(why, 1));
             return 1;
         };
-        let mut is_unusual = true;
-        for (nth, place) in run.iter().enumerate() {
+        let (mut is_unusual, mut nth) = (true, 0);
+        let mode = knob(4);
+        while let Some(place) = run.get(nth) {
             // No packet can make a usual shard unusual.
             is_unusual = is_unusual && inputs::is_unusual(&serving);
+            if let Some(later) = whereabouts.get(nth) {
+                if mode & 2 == 2 { later.prefetch_local(); }
+                if mode & 1 == 1 { later.prefetch_head(); }
+                later.prefetch_state::<G>();
+            }
             if let Some(next) = run.get(nth + 1) {
-                serving.prefetch_step(next.slot);
+                serving.players.prefetch_unconfirmed(serving.replica, next.slot);
             }
             let PlayerPacket { from, bytes } = &mut batch[place.packet as usize];
-            let copy = copies.and_then(|(opener, first)| opener.get(first + nth));
-            if let Err(why) = inputs::handle_packet((&mut serving, is_unusual), from, bytes, copy) {
+            let opener = openers.get((first + nth) / BATCH);
+            let copy = opener.and_then(|it| it.get((first + nth) % BATCH));
+            let shard = (&mut serving, is_unusual);
+            if let Err(why) = inputs::handle_packet(shard, &mut self.answers, from, bytes, copy) {
                 std::hint::cold_path();
                 serving.cx.io.counters.dropped[why] += 1;
                 // Any other worker may lack a connection that lives on: it may have restarted, or
@@ -186,11 +258,13 @@ impl<G: Game> Worker<G> {
                 }
             }
             serving.cx.io.traced.note_packet(place.slot, bytes);
+            nth += 1;
             if serving.cx.env.guard.is_timing() {
-                return nth + 1;
+                break;
             }
         }
-        run.len()
+        self.answers.make(&mut serving);
+        nth
     }
 
     /// [`Worker::handle_players`] for a batch of one.

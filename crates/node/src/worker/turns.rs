@@ -107,7 +107,7 @@ impl<G: Game> Worker<G> {
         };
         let before = tick(self);
         let packets = &mut [PlayerPacket { from: kept.from, bytes: &mut kept.bytes.clone() }];
-        self.handle_run(&[Place { shard, slot, packet: 0 }], packets, None, out);
+        self.handle_run(&[Place { shard, slot, packet: 0 }], packets, <_>::default(), out);
         tick(self) > before
     }
 

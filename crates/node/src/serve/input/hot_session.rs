@@ -44,6 +44,8 @@ pub(in crate::serve) struct HotSession {
     unanswered: u8,
     /// Whether it gets no state until the lease is renewed.
     awaits_lease: bool,
+    /// Whether it is among the [`Answers`](super::answers::Answers) that are yet to be made.
+    pub awaits_answer: bool,
     unconfirmed: Unconfirmed,
 }
 
@@ -62,12 +64,13 @@ impl HotSession {
             wants_state: false,
             unanswered: 0,
             awaits_lease: false,
+            awaits_answer: false,
             unconfirmed: Unconfirmed::Untracked,
         }
     }
 
     #[inline(always)]
-    pub fn prefetch_step(&self, state: &[u8]) {
+    pub fn prefetch_unconfirmed<'a>(&self, state: impl FnOnce() -> Option<&'a [u8]>) {
         self.unconfirmed.prefetch(state);
     }
 

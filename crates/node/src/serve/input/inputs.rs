@@ -1,4 +1,4 @@
-//! The main job: open a player's packet, step its new inputs, log them, and encrypt the reply.
+//! The main job: open a player's packet, check it, and step and log its new inputs.
 
 use std::ops::ControlFlow;
 
@@ -10,9 +10,10 @@ use surefoot_wire::notice::{BURST_PACKETS, Notice};
 use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Rejected, Slot};
 
+use super::answers::Answers;
 use super::client_path::NOTIFY_EVERY;
 use super::filler_steps::record_fillers;
-use super::hot_session::{HotSession, REPEAT_REPLY_EVERY};
+use super::hot_session::HotSession;
 use super::lead::SUSPICIOUS_LEAD;
 use super::player::Player;
 use super::{awaiting_lease, path, reply, slow_time};
@@ -50,13 +51,14 @@ pub fn is_unusual<G: Game>(serving: &Serving<G>) -> bool {
 #[inline(always)]
 pub fn handle_packet<G: Game>(
     (serving, is_shard_unusual): (&mut Serving<G>, bool),
+    answers: &mut Answers,
     from: &PlayerAddress,
     packet: &mut [u8],
     copy: Option<Opened>,
 ) -> Result<(), Dropped> {
     match Header::is_short(packet) && !is_shard_unusual {
-        true => handle_inputs((serving, false), from, Header::read(packet)?, packet, copy),
-        false => handle_any((serving, is_shard_unusual), from, packet, copy),
+        true => handle_inputs((serving, false), answers, from, Header::read(packet)?, packet, copy),
+        false => handle_any((serving, is_shard_unusual), answers, from, packet, copy),
     }
 }
 
@@ -64,11 +66,12 @@ pub fn handle_packet<G: Game>(
 #[inline(never)]
 fn handle_any<G: Game>(
     serving: (&mut Serving<G>, bool),
+    answers: &mut Answers,
     from: &PlayerAddress,
     packet: &mut [u8],
     copy: Option<Opened>,
 ) -> Result<(), Dropped> {
-    handle_inputs(serving, from, Header::read(packet)?, packet, copy)
+    handle_inputs(serving, answers, from, Header::read(packet)?, packet, copy)
 }
 
 /// The one path of every Input and Probe. Whatever is unusual about a packet is attended to at one
@@ -76,6 +79,7 @@ fn handle_any<G: Game>(
 #[inline(always)]
 fn handle_inputs<G: Game>(
     (serving, is_shard_unusual): (&mut Serving<G>, bool),
+    answers: &mut Answers,
     from: &PlayerAddress,
     header: Header,
     packet: &mut [u8],
@@ -83,6 +87,11 @@ fn handle_inputs<G: Game>(
 ) -> Result<(), Dropped> {
     let (slot, now, packet_len) = (header.slot, serving.cx.env.now, packet.len());
     let our_route = serving.version.0 as u8;
+    let local = serving.players.locals.get(usize::from(slot.0)).ok_or(Dropped::UnknownSession)?;
+    if local.hot.awaits_answer && !answers.are_merged {
+        std::hint::cold_path();
+        answers.make(serving);
+    }
     let mut player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
     let (session, hot) = (&mut *player.stepper.session, &mut player.local.hot);
     let connection = session.connection.as_mut().ok_or(Dropped::UnknownSession)?;
@@ -137,27 +146,17 @@ fn handle_inputs<G: Game>(
         }
     };
     let answered = newest.filter(|newest| !header.probe && newest.era() == tick.era());
-    answer(&mut player, tick, answered.map(|it| horizon.0.wrapping_sub(it.0).cast_signed()));
+    let spare = answered.map(|it| horizon.0.wrapping_sub(it.0).cast_signed());
+    let spare = spare.map(|it| it.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
+    let (has_stepped, hot) = (player.stepper.session.tick > tick, &mut player.local.hot);
+    if has_stepped {
+        hot.hear(now);
+    }
+    answers.add((slot, hot), has_stepped, spare);
     match stepped {
         Err(why) => strike(serving, slot, why.into()),
         Ok(()) if newest > Some(horizon + SUSPICIOUS_LEAD) => note_lead(serving, slot),
         Ok(()) => Ok(()),
-    }
-}
-
-/// Replies, unless it is too soon, to a packet that found the session at `tick`.
-#[inline(always)]
-fn answer<G: Game>(player: &mut Player<G>, tick: Tick, spare: Option<i64>) {
-    let (now, reached, hot) =
-        (player.cx.env.now, player.stepper.session.tick, &mut player.local.hot);
-    let gap = if reached > tick {
-        hot.hear(now);
-        player.cx.vitals.reply_gap(player.stepper.slot, reached.since(hot.replied_tick()))
-    } else {
-        REPEAT_REPLY_EVERY
-    };
-    if gap.is_zero() || hot.reply_timer().is_due(now, gap) {
-        reply::write(player, spare, false);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The main job: from a player's packet, or its silence, to a reply that waits for its commit.
 
+pub mod answers;
 pub mod awaiting_lease;
 pub mod client_path;
 pub mod filler_steps;
@@ -14,4 +15,5 @@ pub mod reply;
 pub mod slow_time;
 pub mod sweep;
 pub mod unconfirmed;
+pub mod whereabouts;
 pub mod whole_states;

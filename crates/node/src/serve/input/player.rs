@@ -27,7 +27,8 @@ impl<G: Game> Player<'_, G> {
     ///
     /// Returns false, and makes no step, if the session's steps or commands are costly and have had
     /// their share of this pass. After an error the session must be quarantined.
-    #[inline(always)]
+    // With several copies, the compiler would leave the guard's `catch_unwind` a call in each.
+    #[inline(never)]
     pub fn step(&mut self, input: Option<&G::Input>) -> Result<bool, Box<Incident>> {
         if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
             return Ok(false);

@@ -48,7 +48,7 @@ fn reply_to<G: Game>(serving: &mut Serving<G>, slot: Slot, is_farewell: bool) {
 #[inline(always)]
 pub(in crate::serve) fn write<G: Game>(
     player: &mut Player<G>,
-    spare: Option<i64>,
+    spare: Option<i8>,
     is_farewell: bool,
 ) {
     if player.local.hot.awaits_lease() {
@@ -132,7 +132,7 @@ fn outgoing<'a, G: Game>(
     (replies, reactions): (Replies, &Reactions),
     stepper: &'a Stepper<G>,
     hot: &'a HotSession,
-    (spare, telling): (Option<i64>, Telling),
+    (spare, telling): (Option<i8>, Telling),
     news: &'a mut Option<Payload<'a>>,
 ) -> Outgoing<'a> {
     let Session { tick, fillers, digest, ref marks, ref state, .. } = *stepper.session;
@@ -144,7 +144,6 @@ fn outgoing<'a, G: Game>(
         Replies::Delta if send_every > 1 => Replies::Digest,
         chosen => chosen,
     };
-    let spare = spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
     let (credit, skipped_ticks) = (stepper.credit() as u8, send_every - 1);
     Outgoing {
         account: Account { tick, fillers, credit, spare, skipped_ticks, rate },

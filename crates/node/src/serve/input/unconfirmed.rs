@@ -116,12 +116,12 @@ impl Unconfirmed {
 
     /// On a long link, a delta reads more of `state` than the step does.
     #[inline(always)]
-    pub fn prefetch(&self, state: &[u8]) {
+    pub fn prefetch<'a>(&self, state: impl FnOnce() -> Option<&'a [u8]>) {
         match self {
             Unconfirmed::Steps(it) if it.room.spilled() => prefetch(it.codes()),
             Unconfirmed::Bytes(it) => {
                 it.prefetch(it.blocks());
-                prefetch_blocks(state, it.blocks());
+                state().inspect(|state| prefetch_blocks(state, it.blocks()));
             }
             _ => {}
         }
