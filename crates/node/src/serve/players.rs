@@ -82,7 +82,6 @@ impl Players {
     #[inline(always)]
     pub(super) fn prefetch_visit<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         Whereabouts::of(Some((self, replica)), slot).prefetch_head();
-        prefetch_start(&self.local(slot).hot, 64);
         prefetch_start(&self.local(slot).path, 64);
     }
 
@@ -90,7 +89,9 @@ impl Players {
     #[inline(always)]
     pub fn prefetch_unconfirmed<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         if let Some(local) = self.locals.get(usize::from(slot.0)) {
-            local.hot.prefetch_unconfirmed(|| replica.sessions.get(slot).map(|it| bytes_of(&it.state)));
+            local
+                .hot
+                .prefetch_unconfirmed(|| replica.sessions.get(slot).map(|it| bytes_of(&it.state)));
         }
     }
 

@@ -1,4 +1,7 @@
 //! Where each packet from a player goes.
+//!
+//! A batch's inputs pass through stages: they are sorted by shard, and a group is opened. Then each shard's
+//! are stepped, and then answered. Replies are encrypted together too, by [`crate::io::reply_buffers`].
 
 use std::net::SocketAddr;
 
@@ -14,6 +17,12 @@ use crate::io::outbox::{Outbox, PlayerAddress};
 use crate::serve::input::inputs;
 use crate::serve::input::whereabouts::Whereabouts;
 
+/// So many packets are opened before the first is stepped. Their copies stay in the nearest cache.
+const GROUP: usize = 256;
+/// A session's head is fetched so many packets before it is opened, and its state before it is stepped.
+const HEADS_AHEAD: usize = 12;
+const STATES_AHEAD: usize = 2;
+
 /// The session that an Input or a Probe names, and which packet of its batch that is.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
@@ -22,34 +31,31 @@ pub(super) struct Place {
     pub packet: u32,
 }
 
-/// Scratch space.
+/// Scratch space for a batch.
 #[derive(Default)]
 pub(super) struct Stages {
     places: Vec<Place>,
-    by_slot: Vec<Place>,
     by_shard: ByShard<Place>,
     ahead: Ahead,
 }
 
+/// What is made ready before packets are stepped.
 #[derive(Default)]
 struct Ahead {
+    /// For each place of the batch.
     whereabouts: Vec<Whereabouts>,
-    openers: Vec<Opener>,
+    /// For those of the present group.
+    openers: [Opener; GROUP / BATCH],
 }
 
+/// A run's share of that. The default has nothing, which costs only time.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Prepared<'a> {
+    /// From [`STATES_AHEAD`] after the run's first packet.
     whereabouts: &'a [Whereabouts],
     openers: &'a [Opener],
+    /// The place of that packet in its group.
     first: usize,
-}
-
-pub(crate) fn knob(nth: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        let name = std::env::args().next().unwrap();
-        name.split_once('=').map_or("0,12,256,2,0", |it| it.1).split(',').map(|it| it.parse().unwrap()).collect()
-    });
-    K[nth]
 }
 
 /// Each run has the packets of one shard.
@@ -76,7 +82,7 @@ impl<G: Game> Worker<G> {
     pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
         self.cx.env.now = now;
         let (mut stages, mut joins) = (self.stages.take().unwrap_or_default(), Vec::new());
-        let Stages { places, by_shard, ahead, by_slot } = &mut *stages;
+        let Stages { places, by_shard, ahead } = &mut *stages;
         places.clear();
         for (PlayerPacket { bytes, .. }, packet) in batch.iter().zip(0..) {
             match (Kind::of(bytes), Header::read(bytes)) {
@@ -88,18 +94,6 @@ impl<G: Game> Worker<G> {
                 }
                 (Ok(Kind::Join), _) => joins.push(packet as usize),
                 _ => self.count_drops(Dropped::Malformed, 1),
-            }
-        }
-        if knob(0) == 1 {
-            let mut starts = [0u32; 256];
-            places.iter().for_each(|it| starts[usize::from(it.slot.0 as u8)] += 1);
-            let mut next = 0;
-            for it in &mut starts { next += std::mem::replace(it, next); }
-            places.clone_into(by_slot);
-            for it in by_slot.iter() {
-                let at = &mut starts[usize::from(it.slot.0 as u8)];
-                places[*at as usize] = *it;
-                *at += 1;
             }
         }
         self.handle_inputs(by_shard.sort(places, |it| it.shard), batch, ahead, out);
@@ -128,21 +122,24 @@ impl<G: Game> Worker<G> {
             let led = self.shards[usize::from(run[0].shard.0)].led();
             ahead.whereabouts.extend(run.iter().map(|it| Whereabouts::of(led, it.slot)));
         }
-        ahead.whereabouts.iter().take(knob(1)).for_each(|it| { it.prefetch_head(); it.prefetch_local() });
+        ahead.whereabouts.iter().take(HEADS_AHEAD).for_each(Whereabouts::prefetch_head);
         let mut done = 0;
-        for group in places.chunks(knob(2)) {
-            self.open_copies(group, batch, (ahead, done));
-            let first = done;
-            ahead.whereabouts[done..].iter().take(knob(3)).for_each(Whereabouts::prefetch_state::<G>);
+        for group in places.chunks(GROUP) {
+            self.open_copies(group, batch, &mut ahead.whereabouts[done..], &mut ahead.openers);
+            let first = ahead.whereabouts[done..].iter().take(STATES_AHEAD);
+            first.for_each(Whereabouts::prefetch_step::<G>);
             for run in runs(group) {
                 places.get(done + run.len()).inspect(|it| self.prefetch_run(it));
                 let mut rest = run;
                 while let [Place { shard, slot, packet }, ..] = *rest {
                     let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
                     let prepared = Prepared {
-                        whereabouts: ahead.whereabouts.get(done + knob(3)..).unwrap_or_default(),
+                        whereabouts: ahead
+                            .whereabouts
+                            .get(done + STATES_AHEAD..)
+                            .unwrap_or_default(),
                         openers: &ahead.openers,
-                        first: done - first,
+                        first: done % GROUP,
                     };
                     let handled = match takes_turns {
                         false => self.handle_run(rest, batch, prepared, out),
@@ -164,32 +161,28 @@ impl<G: Game> Worker<G> {
 
     fn prefetch_run(&self, first: &Place) {
         if let Some((players, replica)) = self.shards[usize::from(first.shard.0)].led() {
-            if knob(4) & 4 == 0 { players.prefetch_unconfirmed(replica, first.slot); }
+            players.prefetch_unconfirmed(replica, first.slot);
             replica.prefetch_batch();
         }
     }
 
-    /// Opens copies of a group's packets together, each as its session would open it now. So many
-    /// places come before the group.
+    /// Opens copies of a group's packets together, each as its session would open it now.
     #[inline(never)]
-    fn open_copies(&self, group: &[Place], batch: &[PlayerPacket], (ahead, before): (&mut Ahead, usize)) {
-        let Ahead { whereabouts, openers } = ahead;
-        let (whereabouts, mut nth) = (&mut whereabouts[before..], 0);
-        openers.resize_with(openers.len().max(group.len().div_ceil(BATCH)), Opener::default);
-        let is_worth_it = group.len() > 1 && lanes::are_available();
-        let (lead, locals) = (knob(1), knob(4) & 4 == 0);
+    fn open_copies(
+        &self,
+        group: &[Place],
+        batch: &[PlayerPacket],
+        whereabouts: &mut [Whereabouts],
+        openers: &mut [Opener; GROUP / BATCH],
+    ) {
+        let (is_worth_it, mut nth) = (group.len() > 1 && lanes::are_available(), 0);
         for run in runs(group) {
             let Some((players, replica)) = self.shards[usize::from(run[0].shard.0)].led() else {
                 nth += run.len();
                 continue;
             };
             for place in run {
-                if let Some(later) = whereabouts.get(nth + lead) {
-                    later.prefetch_head();
-                    if locals {
-                    later.prefetch_local();
-                    }
-                }
+                whereabouts.get(nth + HEADS_AHEAD).inspect(|it| it.prefetch_head());
                 if self.cx.env.extrapolation == 0 {
                     // What deltas are made from lies behind one more pointer than a state does.
                     players.prefetch_changes(place.slot);
@@ -230,15 +223,10 @@ impl<G: Game> Worker<G> {
             return 1;
         };
         let (mut is_unusual, mut nth) = (true, 0);
-        let mode = knob(4);
         while let Some(place) = run.get(nth) {
             // No packet can make a usual shard unusual.
             is_unusual = is_unusual && inputs::is_unusual(&serving);
-            if let Some(later) = whereabouts.get(nth) {
-                if mode & 2 == 2 { later.prefetch_local(); }
-                if mode & 1 == 1 { later.prefetch_head(); }
-                later.prefetch_state::<G>();
-            }
+            whereabouts.get(nth).inspect(|it| it.prefetch_step::<G>());
             if let Some(next) = run.get(nth + 1) {
                 serving.players.prefetch_unconfirmed(serving.replica, next.slot);
             }

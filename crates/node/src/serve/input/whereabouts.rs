@@ -38,16 +38,13 @@ impl Whereabouts {
     #[inline(always)]
     pub fn prefetch_head(&self) {
         self.session.prefetch(0..HOT_BYTES);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_local(&self) {
         self.local.prefetch(0..size_of::<HotSession>());
     }
 
-    /// For its step.
+    /// For its step. The head has left the nearest cache since the packet was opened.
     #[inline(always)]
-    pub fn prefetch_state<G: Game>(&self) {
+    pub fn prefetch_step<G: Game>(&self) {
+        self.prefetch_head();
         let state = offset_of!(Session<G>, state);
         self.session.prefetch_blocks(state..state + size_of::<G::State>(), self.footprint);
     }
