@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use surefoot_check::Promise;
+use surefoot_node::PlayerPacket;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::{Replies, Settings};
 use surefoot_wire::input::Header;
@@ -114,4 +115,39 @@ fn packets_do_not_grow_with_the_round_trip_and_a_lost_one_costs_nothing() {
         (cluster.from_players[0].bytes.len(), cluster.players[0].heard.len())
     });
     assert!(sizes[1].0 <= sizes[0].0 + 2 && sizes[1].1 <= sizes[0].1 + 2, "{sizes:?}");
+}
+
+#[test]
+fn a_batch_gets_a_reply_for_each_packet_and_a_backlog_one_for_each_session() {
+    for (is_backlog, expected) in [(false, 10), (true, 2)] {
+        let (mut cluster, mut held) = (playing(Replies::Delta), Vec::new());
+        for _ in 0..5 {
+            held.append(&mut cluster.from_players);
+            cluster.run(1);
+        }
+        // A last packet that draws no reply must not cost the earlier ones theirs.
+        let mut forged = cluster.from_players[0].clone();
+        *forged.bytes.last_mut().unwrap() ^= 1;
+        cluster.from_players.clear();
+        held.push(forged);
+        let (now, leader, replies) = (cluster.now, cluster.leader(), cluster.count(Count::Replies));
+        let before = [0, 1].map(|it| cluster.confirmed(it).unwrap());
+        let batch =
+            held.iter_mut().map(|it| PlayerPacket { from: it.from.into(), bytes: &mut it.bytes });
+        let (batch, out) = (&mut Vec::from_iter(batch), &mut Default::default());
+        let worker = cluster.servers[leader].worker.as_mut().unwrap();
+        match is_backlog {
+            true => worker.handle_backlog(now, batch, out),
+            false => worker.handle_players(now, batch, out),
+        }
+        assert_eq!(cluster.count(Count::Replies) - replies, expected);
+        for _ in 0..3 {
+            cluster.from_players.clear();
+            cluster.run(1);
+        }
+        for (player, before) in before.into_iter().enumerate() {
+            assert!(cluster.confirmed(player) >= Some(before + 5));
+            assert_eq!(cluster.players[player].audit.findings().violations, []);
+        }
+    }
 }
