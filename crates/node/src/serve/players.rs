@@ -8,7 +8,6 @@ use surefoot_wire::Slot;
 
 use super::input::pending::PendingReplies;
 use super::input::sweep::Sweep;
-use super::input::whereabouts::Whereabouts;
 use super::local_session::LocalSession;
 use super::login::request::VoidCookies;
 use super::store::reads::Reads;
@@ -17,6 +16,7 @@ use crate::admin::{Failure, Response};
 use crate::health::vitals::{Census, Vitals};
 use crate::io::outbox::Outbox;
 use crate::replica::local::Replica;
+use crate::state::session::HOT_BYTES;
 use crate::status::StoreHealth;
 
 /// The store's client gives a write up after this long.
@@ -81,7 +81,8 @@ impl Players {
     /// For a sweep.
     #[inline(always)]
     pub(super) fn prefetch_visit<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
-        Whereabouts::of(Some((self, replica)), slot).prefetch_head();
+        replica.sessions.address(slot).inspect(|it| it.prefetch(0..HOT_BYTES));
+        prefetch_start(&self.local(slot).hot, 64);
         prefetch_start(&self.local(slot).path, 64);
     }
 
