@@ -55,10 +55,11 @@ pub struct ClusterStatus {
     pub coordinator_in_doubt: bool,
     /// The player store, as the workers find it.
     pub store: StoreStatus,
-    /// Each has `id`, `incarnation`, `zone`, `admin`, `workers` (their `players` and `peers`
+    /// Each has `id`, `incarnation`, `zone`, `admin`, `has_left` (it has stopped in good order, and no shard
+    /// or quorum needs it), `returns` (how often it has started after that), `workers` (their `players` and `peers`
     /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `session_limit`,
     /// `busy_percent`, `punctuality` (the `on_time_share` of the last five seconds' inputs, and what
-    /// the rest were `late_because` of), `store`, `unsaved`, `outvoted`, `lease_quorum`, `followers`,
+    /// the rest were `late_because` of), `store`, `unsaved`, `outvoted`, `lease_quorum`, `departures`, `followers`,
     /// `lacks_coordinator`, and `is_drained` if a drain has emptied it).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,

@@ -10,6 +10,7 @@
 //! The second is enough because the first write that a copy lacks, of those that anybody acted on,
 //! was seen by a member that the copy lists: that member made it, or answered the server that did.
 //! That member's disk may have been put back too, so one that has restarted also asks the player store.
+//! A server that has left is not waited for, and returns as a new one joins.
 //!
 //! This is only the logic, which the simulator and the model check run too.
 
@@ -19,7 +20,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Era, Time};
-use surefoot_types::map::{Claim, Incarnation, Member, Peer, Placement, ServerId, WorkerId};
+use surefoot_types::map::{
+    Claim, Departures, Incarnation, Member, Peer, Placement, ServerId, WorkerId,
+};
 use surefoot_wire::Epoch;
 
 /// A server in doubt asks again this often, so that those who connected later hear from it too.
@@ -38,7 +41,7 @@ pub struct Question {
     pub incarnation: Incarnation,
     /// Whether it knows all that its server has seen: from memory, or from a sealed file.
     pub remembers: bool,
-    /// How many servers it has heard of. It speaks only to those that it would remember.
+    /// How many servers it has heard of, each once more for every return. It speaks only to those that it would remember.
     pub servers: usize,
     /// What the player store has told it. It asks only until it is first sure.
     #[serde(default)]
@@ -77,8 +80,8 @@ pub struct RollCall {
     /// When our question was last seen to be written, if it has been since the last poll.
     asked_at: Option<Time>,
     is_sure: bool,
-    /// `None` for one that is retired.
-    members: BTreeMap<ServerId, Option<Incarnation>>,
+    /// No incarnation for one that has left or is retired.
+    members: BTreeMap<ServerId, (Option<Incarnation>, Departures)>,
     questions: BTreeMap<ServerId, (u32, Question)>,
     /// Who has asked since our own question was written. Any earlier question may be part of a copy.
     present: BTreeSet<ServerId>,
@@ -143,8 +146,9 @@ impl RollCall {
 
     /// Takes a member's record.
     pub fn handle_member(&mut self, member: &Member) {
-        self.members.insert(member.id, (!member.is_retired()).then_some(member.incarnation));
-        self.question.servers = self.members.len();
+        let incarnation = member.is_expected().then_some(member.incarnation);
+        self.members.insert(member.id, (incarnation, member.departures));
+        self.question.servers = self.members.values().map(|(_, it)| 1 + it.returns as usize).sum();
     }
 
     /// Takes a post, which may be our own.
@@ -200,7 +204,7 @@ impl RollCall {
         }
         let objectors = self.objectors.iter().filter(|it| !self.is_retired(it));
         let mut doubt = Doubt { objectors: objectors.copied().collect(), ..Doubt::default() };
-        for (server, incarnation) in self.members.iter().filter(|(_, it)| it.is_some()) {
+        for (server, (incarnation, _)) in self.members.iter().filter(|(_, it)| it.0.is_some()) {
             let asked = self.questions.get(server).filter(|(_, question)| {
                 self.present.contains(server)
                     && Some(question.incarnation) == *incarnation
@@ -219,8 +223,18 @@ impl RollCall {
     }
 
     fn is_retired(&self, server: &ServerId) -> bool {
-        self.members.get(server) == Some(&None)
+        self.members
+            .get(server)
+            .is_some_and(|(incarnation, it)| incarnation.is_none() && !it.has_left)
     }
+}
+
+/// See [`Question::remembers`], for the process that has registered after the record `before`.
+/// `sealed_by` is the process that has sealed its server's file, or 0 if there is no file.
+pub fn remembers(me: Incarnation, sealed_by: Option<Incarnation>, before: Option<&Member>) -> bool {
+    // Like a new server, one that had left has nothing to remember.
+    let departure = before.filter(|it| it.departures.has_left).map(|it| it.incarnation);
+    [sealed_by, departure].contains(&Some(Incarnation(me.0 - 1)))
 }
 
 impl Doubt {

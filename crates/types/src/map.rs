@@ -67,6 +67,31 @@ pub struct Member {
     pub admin: SocketAddr,
     /// Its workers. A server that has been retired has none.
     pub workers: Vec<Ports>,
+    /// Whether it has left, and how often.
+    #[serde(flatten)]
+    pub departures: Departures,
+}
+
+/// A server *leaves* when it stops in good order and no shard needs it. It *returns* at its next start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Departures {
+    /// How often it has returned.
+    pub returns: u32,
+    /// Whether it has left since.
+    pub has_left: bool,
+}
+
+impl Departures {
+    /// How often it has left. That never falls.
+    pub fn count(self) -> u32 {
+        self.returns + u32::from(self.has_left)
+    }
+
+    /// What the server's next record says, unless that is a departure.
+    pub fn ended(self) -> Departures {
+        Departures { returns: self.count(), has_left: false }
+    }
 }
 
 /// Where one worker listens.
@@ -114,8 +139,9 @@ pub struct Placement {
     /// by [accepting a loss](Placement::is_salvaging) or by [resuming](Placement::resumed).
     pub loss_accepted: bool,
     /// That takeover waits until no more servers than this are unaware of the era. It is too few to
-    /// renew the old leader's lease, or else [`Placement::ABSENT_ARE_STOPPED`].
-    pub may_be_unaware: u16,
+    /// renew the old leader's lease, or else [`Placement::ABSENT_ARE_STOPPED`]. Each retirement and each
+    /// departure that there has ever been counts as such a server.
+    pub may_be_unaware: u32,
 }
 
 /// A [`Placement`] as any build wrote it. Before `last_loss` was recorded, every era was a loss.
@@ -130,7 +156,7 @@ struct StoredPlacement {
     resumed_in: Option<Era>,
     loss_accepted: bool,
     #[serde(default)]
-    may_be_unaware: u16,
+    may_be_unaware: u32,
 }
 
 impl From<StoredPlacement> for Placement {
@@ -213,7 +239,20 @@ impl Member {
     /// The record that retires it. That is its last: its ID is never used again.
     pub fn retirement(&self) -> Member {
         let incarnation = Incarnation(self.incarnation.0 + 1);
-        Member { incarnation, workers: Vec::new(), ..self.clone() }
+        let departures = self.departures.ended();
+        Member { incarnation, workers: Vec::new(), departures, ..self.clone() }
+    }
+
+    /// The record by which it leaves. Only its own process writes that, once its workers have stopped.
+    pub fn departure(&self) -> Member {
+        let incarnation = Incarnation(self.incarnation.0 + 1);
+        let departures = Departures { has_left: true, ..self.departures };
+        Member { incarnation, departures, ..self.clone() }
+    }
+
+    /// Whether it should be running: it has not left, and is not retired.
+    pub fn is_expected(&self) -> bool {
+        !self.is_retired() && !self.departures.has_left
     }
 
     /// Whether this is a [`Member::retirement`].
@@ -221,9 +260,10 @@ impl Member {
         self.workers.is_empty()
     }
 
-    /// Its workers, and where they listen.
+    /// Its workers, and where they listen. It has none while it has left.
     pub fn peers(&self) -> impl Iterator<Item = (Peer, Ports)> + '_ {
-        (0..=u8::MAX).zip(&self.workers).map(|(index, ports)| {
+        let workers = if self.departures.has_left { &[][..] } else { &self.workers };
+        (0..=u8::MAX).zip(workers).map(|(index, ports)| {
             let worker = WorkerId { server: self.id, index };
             (Peer { worker, incarnation: self.incarnation }, *ports)
         })
@@ -322,7 +362,7 @@ fn learners_among(
 
 impl Placement {
     /// Any number of servers may be unaware of a loss, since the operator has stopped them.
-    pub const ABSENT_ARE_STOPPED: u16 = u16::MAX;
+    pub const ABSENT_ARE_STOPPED: u32 = u32::MAX;
 
     /// The candidate's claim if there is one, and otherwise the one that made the leader.
     pub fn latest_claim(&self) -> Option<Claim> {
@@ -367,14 +407,14 @@ impl Placement {
 
     /// What an operator writes to accept a loss: the shard moves to a new era, with whatever
     /// replica can be found, and all its clients are told.
-    pub fn with_loss_accepted(&self, unix_s: u64, may_be_unaware: u16) -> Option<Placement> {
+    pub fn with_loss_accepted(&self, unix_s: u64, may_be_unaware: u32) -> Option<Placement> {
         let resumed = self.resumed(unix_s, may_be_unaware)?;
         Some(Placement { last_loss: resumed.era, salvaged_in: resumed.era, ..resumed })
     }
 
     /// What an operator writes to say that the disks are the latest. The shard goes on from them in
     /// a new era that is no loss, provided that they can hold all that was committed.
-    pub fn resumed(&self, unix_s: u64, may_be_unaware: u16) -> Option<Placement> {
+    pub fn resumed(&self, unix_s: u64, may_be_unaware: u32) -> Option<Placement> {
         let era = self.era.next(unix_s)?;
         Some(Placement {
             era,

@@ -57,6 +57,7 @@ impl Load {
             is_saving: _,
             unsaved: _,
             lease_quorum: _,
+            departures: _,
             followers: _,
         } = *self;
         let lacks_store = !store.is_reached() || store == StoreHealth::NotSaving;

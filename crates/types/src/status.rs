@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Era;
 use surefoot_wire::{Epoch, ShardId};
 
-use crate::map::{Member, Placement, WorkerId};
+use crate::map::{Member, Placement, ServerId, WorkerId};
 use crate::punctuality::Punctuality;
 
 /// Every server and every shard. Figures for other workers come by gossip, and lag a little.
@@ -66,8 +66,11 @@ pub struct Load {
     /// from theirs. That lasts while the one that replayed them could take shards in its place.
     pub outvoted: bool,
     /// How many servers, its own among them, renew its lease while the coordinator is away. Those
-    /// that it knows to be retired are added, so it never falls, and old news errs on the safe side.
+    /// that it knows to be retired are added. So only a departure can lower it, and by one at most.
     pub lease_quorum: u16,
+    /// How many departures it knows of. The sum of the two never falls, so old news errs on the safe side.
+    #[serde(default)]
+    pub departures: u32,
     /// How many followers it wants for each shard that it leads.
     pub followers: u8,
     /// Whether it cannot reach the coordinator.
@@ -104,16 +107,32 @@ impl ServerStatus {
 
 impl Status {
     /// The most servers that cannot renew the lease of a shard's leader among themselves. Every
-    /// retired server must be counted as one of them.
-    pub fn too_few_for_lease(&self, leader: WorkerId) -> u16 {
+    /// retirement and every departure must be counted as one of them.
+    pub fn too_few_for_lease(&self, leader: WorkerId) -> u32 {
         let server = self.servers.iter().find(|it| it.member.id == leader.server);
         let load = server.and_then(|it| it.loads.get(usize::from(leader.index)));
-        // Even a leader that was never heard of knows one follower.
-        load.map_or(0, |it| it.lease_quorum).max(2) - 1
+        let promised = load.map_or(0, |it| u32::from(it.lease_quorum) + it.departures);
+        promised.saturating_sub(1).max(self.too_few_for_unknown_lease())
+    }
+
+    /// The same, for a leader that was never heard of. Even that one needs a follower. A server that has
+    /// returned is counted by what it says now, so its departures need not count too.
+    pub fn too_few_for_unknown_lease(&self) -> u32 {
+        1 + self.servers.iter().map(|it| it.member.departures.returns).sum::<u32>()
+    }
+
+    /// Whether `server` may leave, once it is drained. A shard may still name an earlier start of it, be
+    /// stalled for want of its disk, or have yet to be founded.
+    pub fn can_do_without(&self, server: ServerId) -> bool {
+        self.shards.iter().all(|shard| {
+            shard.leader.is_some()
+                && !matches!(shard.health, ShardHealth::Stalled(_))
+                && shard.leader.iter().chain(&shard.followers).all(|it| it.server != server)
+        })
     }
 
     /// The same, for whoever may be leading under `placement`. `None` if nobody ever has.
-    pub fn too_few_for_any_lease(&self, placement: &Placement) -> Option<u16> {
+    pub fn too_few_for_any_lease(&self, placement: &Placement) -> Option<u32> {
         placement.possible_leaders().map(|it| self.too_few_for_lease(it.worker)).min()
     }
 }

@@ -97,7 +97,14 @@ impl<G: Game> Server<G> {
         worker.set_extrapolation(game.extrapolation());
         for other in 0..SERVERS {
             let (workers, admin, zone) = (vec![ports(other)], ports(other).peers, String::new());
-            let member = Member { id: id(other), incarnation, zone, admin, workers };
+            let member = Member {
+                id: id(other),
+                incarnation,
+                zone,
+                admin,
+                workers,
+                departures: Default::default(),
+            };
             worker.handle_member(Time(0), member);
         }
         let port = PlayersPort::new(Some(relay_keys()), [index + SERVERS; 32]);

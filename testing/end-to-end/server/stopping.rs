@@ -85,7 +85,7 @@ fn a_server_retires_itself_only_if_it_was_drained() {
     let is_protected = |rig: &Rig| rig.admin(0).status().is_ok_and(|it| it.is_protected());
     let warns = |rig: &Rig| rig.cli(&["status"]).is_ok_and(|it| it.contains("members are down"));
     for server in [2, 3] {
-        stop(&mut rig, &[server]);
+        rig.kill(server);
         wait_until("the status warns", || warns(&rig));
         rig.start_to_retire_on_stop(server);
         wait_until("it is back", || is_protected(&rig) && !warns(&rig));
@@ -97,6 +97,39 @@ fn a_server_retires_itself_only_if_it_was_drained() {
     stop(&mut rig, &[0, 2]);
     (0..3).for_each(|server| rig.start(server));
     wait_until("all three are back", || is_protected(&rig));
+}
+
+#[test]
+fn a_server_leaves_only_if_it_was_drained_and_is_not_waited_for_until_it_returns() {
+    let mut rig = Rig::started(6);
+    let _crowd = crowd(&rig);
+    let left = |rig: &Rig| {
+        let servers = rig.admin(0).status().map_or(Vec::new(), |it| it.servers);
+        Vec::from_iter(
+            servers.iter().filter(|it| it.member.departures.has_left).map(|it| it.member.id.0),
+        )
+    };
+    let is_protected = |rig: &Rig| rig.admin(0).status().is_ok_and(|it| it.is_protected());
+    rig.kill(5);
+    wait_until("it is replaced", || {
+        rig.cli(&["status"]).is_ok_and(|it| it.contains(" down ")) && is_protected(&rig)
+    });
+    assert_eq!(stop(&mut rig, &[3, 4]), [0, 0]);
+    wait_until("only those two have left", || left(&rig) == [3, 4]);
+    rig.start(5);
+    wait_until("it is back", || rig.cli(&["status"]).is_ok_and(|it| !it.contains(" down ")));
+    wait_until("it is sure", || rig.admin(5).status().is_ok_and(|it| it.coordinator_reachable));
+    assert_eq!(stop(&mut rig, &[5]), [0]);
+    wait_until("it has left too", || left(&rig) == [3, 4, 5]);
+    assert!(!rig.cli(&["status"]).unwrap().contains("members are down"));
+
+    // The roll call needs no word from 4 and 5, and none from the empty disk of 3.
+    stop(&mut rig, &[0, 1, 2]);
+    fs::remove_dir_all(&rig.configs[3].data).unwrap();
+    [3, 0, 1, 2].into_iter().for_each(|server| rig.start(server));
+    wait_until("they go on by themselves", || is_protected(&rig) && left(&rig) == [4, 5]);
+    Player::playing(&rig.admin(3), SessionId(1));
+    rig.cli(&["retire", "5"]).unwrap();
 }
 
 #[test]

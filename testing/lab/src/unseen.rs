@@ -93,7 +93,8 @@ mod tests {
         let server = |incarnation, condition| {
             let (id, incarnation) = (ServerId(1), Incarnation(incarnation));
             let (zone, admin, workers) = (String::new(), ([127, 0, 0, 1], 1).into(), vec![]);
-            let member = Member { id, incarnation, zone, admin, workers };
+            let member =
+                Member { id, incarnation, zone, admin, workers, departures: Default::default() };
             [ServerStatus {
                 member,
                 loads: vec![Load { condition, ..Load::default() }],

@@ -5,9 +5,9 @@
 //! on its objection. No operator speaks.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt, Post, Question, RollCall};
+use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt, Post, Question, RollCall, remembers};
 use surefoot_game::Time;
-use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
+use surefoot_node::map::{Departures, Incarnation, Member, Ports, ServerId};
 
 const NO_LOSS_IS_BELIEVED: &str = "nobody is sure of a coordinator that has lost a used grant";
 
@@ -24,6 +24,8 @@ enum Flaw {
     StrangersAreAnswered,
     /// One member that is absent, or has lost its disk, is not waited for.
     AllButOneSuffice,
+    /// A member speaks to a server of whose return it has not heard.
+    ReturnsAreNotCounted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +36,21 @@ struct Bounds {
     faults: u8,
     /// How many the coordinator takes after the founding.
     writes: usize,
+    /// Whether the last founder has left, or any but the first may leave.
+    departures: Leaving,
     flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Leaving {
+    Never,
+    Later,
+    AtFirst,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Write {
-    Member(ServerId, Incarnation),
+    Member(ServerId, Incarnation, Departures),
     Post(Post),
     /// Any change of a shard's placement. It is used once its maker has read it.
     Grant {
@@ -78,6 +89,8 @@ enum Step {
     Break(usize),
     Reconnect(usize),
     Stop(usize),
+    /// It stops, and writes its departure.
+    Leave(usize),
     Crash(usize),
     /// Only so many writes are left.
     Restore(usize),
@@ -88,13 +101,32 @@ impl State {
         self.writes.iter().filter(|it| is_key(it)).count() as u32
     }
 
+    fn record(&self, at: usize) -> Option<Member> {
+        self.writes.iter().rev().find_map(|write| match *write {
+            Write::Member(id, incarnation, departures) if usize::from(id.0) == at => {
+                Some(member(id, incarnation, departures))
+            }
+            _ => None,
+        })
+    }
+
+    /// The first founder stays, as the members of a replica set do.
+    fn leave(&mut self, at: usize) -> Option<()> {
+        let last = self.record(at).filter(|_| at > 0 && self.is_sure(at))?.departure();
+        self.writes.push(Write::Member(last.id, last.incarnation, last.departures));
+        self.end(at, true)
+    }
+
     fn start(&mut self, at: usize, flaw: Option<Flaw>) -> Option<()> {
-        let id = ServerId(at as u16);
-        let starts = self.version(|it| matches!(it, Write::Member(same, _) if *same == id));
-        self.writes.push(Write::Member(id, Incarnation(starts + 1)));
+        let (id, before) = (ServerId(at as u16), self.record(at));
+        let starts = before.as_ref().map_or(0, |it| it.incarnation.0);
+        let departures = before.as_ref().map(|it| it.departures.ended()).unwrap_or_default();
+        self.writes.push(Write::Member(id, Incarnation(starts + 1), departures));
         let server = Some(&mut self.servers[at]).filter(|it| it.process.is_none())?;
-        let remembers =
+        let is_sealed =
             !server.has_crashed || starts == 0 || flaw == Some(Flaw::UnsealedFileVouches);
+        let sealed_by = is_sealed.then_some(Incarnation(starts));
+        let remembers = remembers(Incarnation(starts + 1), sealed_by, before.as_ref());
         server.process = Some(RollCall::new(id, Incarnation(starts + 1), remembers, 0));
         server.read = 0;
         self.connect(at, flaw)
@@ -115,10 +147,13 @@ impl State {
     fn hear(&mut self, at: usize, flaw: Option<Flaw>) -> Option<()> {
         let server = Some(&mut self.servers[at]).filter(|it| it.is_connected)?;
         let (roll_call, heard) = (server.process.as_mut()?, self.writes.get(..=server.read)?);
-        let is_first_start = |it: &&Write| matches!(it, Write::Member(_, Incarnation(1)));
+        let is_first_start = |it: &&Write| matches!(it, Write::Member(_, Incarnation(1), _));
         let servers = heard.iter().filter(is_first_start).count();
         match heard[server.read].clone() {
-            Write::Member(id, incarnation) => roll_call.handle_member(&member(id, incarnation)),
+            Write::Member(id, incarnation, mut departures) => {
+                departures.returns *= u32::from(flaw != Some(Flaw::ReturnsAreNotCounted));
+                roll_call.handle_member(&member(id, incarnation, departures));
+            }
             Write::Post(Post::Question(id, version, question))
                 if flaw == Some(Flaw::StrangersAreAnswered) =>
             {
@@ -206,10 +241,10 @@ impl State {
 
 const USED_GRANT: Write = Write::Grant { by: usize::MAX };
 
-fn member(id: ServerId, incarnation: Incarnation) -> Member {
+fn member(id: ServerId, incarnation: Incarnation, departures: Departures) -> Member {
     let address = ([127, 0, 0, 1], 1).into();
     let workers = vec![Ports { players: address, players_ipv6: None, peers: address }];
-    Member { id, incarnation, zone: String::new(), admin: address, workers }
+    Member { id, incarnation, zone: String::new(), admin: address, workers, departures }
 }
 
 impl Bounds {
@@ -227,6 +262,11 @@ impl Bounds {
         }
         catch_up(&mut state);
         assert!((0..self.founders).all(|at| state.is_sure(at)));
+        if self.departures == Leaving::AtFirst {
+            state.leave(self.founders - 1).expect("it is sure");
+            catch_up(&mut state);
+            state.servers.truncate(self.founders);
+        }
         state
     }
 }
@@ -248,6 +288,7 @@ impl Model for Bounds {
         }
         if state.faults < self.faults {
             steps.extend(everyone(Break).chain(everyone(Stop)).chain(everyone(Crash)));
+            steps.extend(everyone(Leave).filter(|_| self.departures != Leaving::Never));
         }
         if !state.is_restored {
             // One grant is enough to lose.
@@ -268,11 +309,16 @@ impl Model for Bounds {
             Step::Break(at) => std::mem::take(&mut next.servers[at].is_connected).then_some(())?,
             Step::Reconnect(at) => next.connect(at, self.flaw)?,
             Step::Stop(at) => next.end(at, true)?,
+            Step::Leave(at) => next.leave(at)?,
             Step::Crash(at) => next.end(at, false)?,
             Step::Restore(kept) => next.restore(kept),
         }
-        next.written += usize::from(matches!(step, Step::Start(_) | Step::Post(_)));
-        next.faults += u8::from(matches!(step, Step::Break(_) | Step::Stop(_) | Step::Crash(_)));
+        next.written +=
+            usize::from(matches!(step, Step::Start(_) | Step::Post(_) | Step::Leave(_)));
+        next.faults += u8::from(matches!(
+            step,
+            Step::Break(_) | Step::Stop(_) | Step::Leave(_) | Step::Crash(_)
+        ));
         Some(next)
     }
 
@@ -295,12 +341,15 @@ impl Model for Bounds {
     }
 }
 
-const ONE_FOUNDER: Bounds = Bounds { founders: 1, faults: 2, writes: 6, flaw: None };
-const TWO_FOUNDERS: Bounds = Bounds { founders: 2, faults: 1, writes: 4, flaw: None };
+const ONE_FOUNDER: Bounds =
+    Bounds { founders: 1, faults: 2, writes: 6, departures: Leaving::Never, flaw: None };
+const TWO_FOUNDERS: Bounds =
+    Bounds { founders: 2, faults: 1, writes: 4, departures: Leaving::Later, flaw: None };
+const ONE_HAS_LEFT: Bounds = Bounds { founders: 2, departures: Leaving::AtFirst, ..ONE_FOUNDER };
 
 #[test]
 fn no_server_believes_a_coordinator_that_has_lost_a_grant() {
-    for bounds in [ONE_FOUNDER, TWO_FOUNDERS] {
+    for bounds in [ONE_FOUNDER, TWO_FOUNDERS, ONE_HAS_LEFT] {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let checker = bounds.checker().threads(threads).spawn_dfs().join();
         println!("{bounds:?}: {} states", checker.unique_state_count());
@@ -316,6 +365,7 @@ fn each_rule_of_the_roll_call_is_needed() {
         (Flaw::NonceIsKept, TWO_FOUNDERS),
         (Flaw::CopiedQuestionsCount, TWO_FOUNDERS),
         (Flaw::AllButOneSuffice, TWO_FOUNDERS),
+        (Flaw::ReturnsAreNotCounted, ONE_HAS_LEFT),
     ] {
         let checker = Bounds { flaw: Some(flaw), ..bounds }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();

@@ -268,7 +268,7 @@ impl<G: Playtest> World<G> {
     /// The operator vouches only for a leader that has really stopped. Otherwise it goes by the
     /// status of some server, and writes even where the real command would refuse: safety must rest
     /// on the takeover's own wait.
-    pub fn may_be_unaware(&self, placement: &Placement) -> u16 {
+    pub fn may_be_unaware(&self, placement: &Placement) -> u32 {
         let leader =
             placement.active.as_ref().map(|it| it.leader).filter(|it| self.is_running(*it));
         leader.map_or(Placement::ABSENT_ARE_STOPPED, |_| {

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surefoot_coordinator::roll_call::{Doubt, Post, RollCall, in_new_era};
+use surefoot_coordinator::roll_call::{Doubt, Post, RollCall, in_new_era, remembers};
 use surefoot_game::{Era, Playtest, Time};
 use surefoot_node::RecoveredExt;
-use surefoot_node::map::{Incarnation, Placement, Proposal, ServerId, Version};
+use surefoot_node::map::{Incarnation, Member, Placement, Proposal, ServerId, Version};
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::build::Build;
@@ -55,9 +55,14 @@ pub(crate) struct Vouching {
 
 impl<G: Playtest> World<G> {
     /// For a process that has just registered.
-    pub fn begin_roll_call(&mut self, id: ServerId, incarnation: Incarnation) -> Caller {
+    pub fn begin_roll_call(
+        &mut self,
+        id: ServerId,
+        incarnation: Incarnation,
+        before: Option<&Member>,
+    ) -> Caller {
         let sealed_by = self.server(id).seen.sealed_by.take().unwrap_or(Incarnation(0));
-        let remembers = incarnation.0 == sealed_by.0 + 1;
+        let remembers = remembers(incarnation, Some(sealed_by), before);
         let roll_call = RollCall::new(id, incarnation, remembers, self.next_nonce());
         let mut caller = Caller { roll_call, watch: Watch::default(), posted: None };
         self.coordinator.everything().for_each(|news| caller.hear(news));

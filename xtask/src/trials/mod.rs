@@ -44,7 +44,7 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     ensure!(has_cores || args.rehearse || !is_full_server, "it takes 32 cores: try --rehearse");
     let has_patches = matches!(args.suite, Suite::Patch | Suite::TwoCrashes);
     let features = has_patches.then_some("--features=test-servers");
-    let is_world = matches!(args.suite, Suite::World);
+    let is_world = matches!(args.suite, Suite::World | Suite::Scaling);
     let programs = if is_world { "puck-bin --bins --examples" } else { "skyreach-bin" }.split(' ');
     cmd!(shell, "cargo build --quiet --release -p {programs...} {features...}").quiet().run()?;
     let root = shell.current_dir();

@@ -65,6 +65,8 @@ pub enum Suite {
     TwoCrashes,
     /// Puck's ferry in two browsers, and its door and its plate under load, each through a kill.
     World,
+    /// Puck's 14 servers become 6 and then 14 again, three times, while facts change.
+    Scaling,
     /// 50,000 direct players on one server for two minutes, and then its kill. It takes 32 cores.
     FullServer,
 }
@@ -99,6 +101,13 @@ impl Suite {
             Suite::World => {
                 let loads = WORLD.iter().map(|(variant, flags)| each("world", variant, flags));
                 loads.chain([each(FERRY, "", "")]).collect()
+            }
+            Suite::Scaling => {
+                let trial = |(variant, flags)| {
+                    let fleet = format!("--servers 14 {} {flags}", percent(50));
+                    each("night-and-day", variant, &format!("{fleet} --backend doors --facts 1000"))
+                };
+                [("", ""), ("+zones", "--zones 3 --followers 3")].map(trial).into()
             }
             Suite::FullServer => {
                 vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]

@@ -285,8 +285,8 @@ fn read_disks<G: Served>(
     Ok((rescue, old.context("no disk was given")?, workers))
 }
 
-/// Fails if `disks`, which are those of the `given` workers, know of another that is not retired,
-/// or lack shards.
+/// Fails if `disks`, which are those of the `given` workers, know of another that has not left and is not
+/// retired, or lack shards.
 fn check_complete(
     disks: &[PathBuf],
     cluster: u64,
@@ -307,7 +307,7 @@ fn check_complete(
         "nothing was done: no directory has a sound `coordinator-*.json`, which names the other \
          servers. {REMEDY}"
     );
-    members.retain(|_, it| !it.is_retired);
+    members.retain(|_, it| !it.is_retired && !it.has_left);
     let absent = members.keys().filter(|id| given.iter().all(|it| it.server != **id));
     let absent = Vec::from_iter(absent.map(|it| it.0.to_string()));
     ensure!(

@@ -157,7 +157,7 @@ fn servers(status: &ClusterStatus) -> String {
         conditions.sort();
         conditions.dedup();
         let words = [
-            conditions.join(", "),
+            if member.departures.has_left { "left".into() } else { conditions.join(", ") },
             member.zone.clone(),
             member.admin.to_string(),
             status.builds.get(&member.id).cloned().unwrap_or_default(),

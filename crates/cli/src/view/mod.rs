@@ -174,6 +174,7 @@ impl View {
         let feed = Feed::new(board.clone(), self.cluster.clone(), builds, self.ca.as_deref())?;
         let served = feed.join().await?;
         let Started { range, has_world_time } = start(self, board, &world, &served, endpoint)?;
+        drop(world);
         let rewinder =
             Arc::new(Rewinder::new(board.clone(), range, served.shards, has_world_time)?);
         let gateway = self.browsers.gateway(vec![from_this_machine(self.listen())]).await?;

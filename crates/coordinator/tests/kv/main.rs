@@ -19,6 +19,7 @@ fn member(id: u16) -> Member {
         zone: String::new(),
         admin: at(1),
         workers: vec![Ports { players: at(2), players_ipv6: None, peers: at(3) }],
+        departures: Default::default(),
     }
 }
 

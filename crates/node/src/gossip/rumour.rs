@@ -15,7 +15,7 @@ use crate::punctuality::{LateCause, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 121;
+const MAX_TOLD_BYTES: usize = 126;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 
@@ -42,7 +42,7 @@ pub(super) type Report = (Load, Trouble, u64);
 
 /// What a message of gossip says of one worker.
 pub(super) enum Told {
-    Down { lease_quorum: u16 },
+    Down { lease_quorum: u16, departures: u32 },
     Up { round: u64, reported_in: u64, report: Option<Report> },
 }
 
@@ -81,7 +81,8 @@ impl Rumour {
     }
 
     pub fn give_up(&mut self) {
-        self.load = Load { lease_quorum: self.load.lease_quorum, ..Load::default() };
+        let Load { lease_quorum, departures, .. } = self.load;
+        self.load = Load { lease_quorum, departures, ..Load::default() };
         self.trouble = Trouble::default();
         (self.round, self.reported_in) = (self.latest_round, 0);
     }
@@ -89,8 +90,10 @@ impl Rumour {
     /// Returns whether the teller has a report that this lacks.
     pub fn hear(&mut self, now: Time, told: Told) -> bool {
         match told {
-            Told::Down { lease_quorum } => {
-                self.load.lease_quorum = self.load.lease_quorum.max(lease_quorum);
+            Told::Down { lease_quorum, departures } => {
+                let known = (self.load.departures, self.load.lease_quorum);
+                (self.load.departures, self.load.lease_quorum) =
+                    known.max((departures, lease_quorum));
                 false
             }
             Told::Up { round, .. } if round <= self.round => false,
@@ -119,7 +122,8 @@ impl Rumour {
             write_peer(out, self.peer);
         }
         if self.is_down() {
-            return out.put_varint(self.load.lease_quorum);
+            out.put_varint(self.load.lease_quorum);
+            return out.put_varint(self.load.departures);
         }
         out.put_varint((round - self.reported_in) << 1 | u64::from(has_report));
         if has_report {
@@ -185,7 +189,10 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
     };
     let round = head >> 1;
     if round == 0 {
-        return Ok((peer, Told::Down { lease_quorum: reader.varint()? }));
+        return Ok((
+            peer,
+            Told::Down { lease_quorum: reader.varint()?, departures: reader.varint()? },
+        ));
     }
     let flags: u64 = reader.varint()?;
     let reported_in = round.checked_sub(flags >> 1).ok_or(Rejected::Malformed)?;
@@ -215,6 +222,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.store as u8);
     out.put_varint(load.unsaved);
     out.put_varint(load.lease_quorum);
+    out.put_varint(load.departures);
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
@@ -243,6 +251,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         unsaved: reader.varint()?,
         lease_quorum: reader.varint()?,
+        departures: reader.varint()?,
         outvoted: reader.bool()?,
         followers: reader.u8()?,
         lacks_coordinator: reader.bool()?,

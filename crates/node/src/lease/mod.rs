@@ -11,8 +11,8 @@
 //!
 //! Any quorum is safe, if it is no smaller than the leader has ever gossiped. It is a majority of the
 //! most servers that have been in service at once, so a server and its replacement count as one.
-//! A retirement makes it smaller by one at most. So the leader adds the retirements that it knows of
-//! to the size that it gossips, and the takeover counts every retired server as unaware.
+//! A retirement or a departure makes it smaller by one at most. So the leader gossips how many of those it
+//! knows of, and the takeover counts each one that there has been as a server that is unaware.
 //!
 //! A lease trusts the leader's clock, which a hypervisor's pause can stop. So whatever may have been
 //! asked after such a pause is answered only once the lease has been renewed since it was asked.

@@ -9,12 +9,14 @@ use std::net::SocketAddr;
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
-use crate::map::{Incarnation, Member, Ports, ServerId};
+use crate::map::{Departures, Incarnation, Member, Ports, ServerId};
 
 #[cold]
 pub(super) fn write_member(member: &Member, out: &mut Vec<u8>) {
     out.put_u16(member.id.0);
     out.put_u32(member.incarnation.0);
+    // Peers pass on no departure.
+    out.put_varint(member.departures.returns);
     out.put_blob(member.zone.as_bytes());
     out.put_address(&member.admin);
     let runs = Vec::from_iter(member.workers.chunk_by(|one, other| next(one) == Some(*other)));
@@ -29,6 +31,7 @@ pub(super) fn write_member(member: &Member, out: &mut Vec<u8>) {
 #[cold]
 pub(super) fn read_member(reader: &mut Reader) -> Result<Box<Member>, Rejected> {
     let (id, incarnation) = (ServerId(reader.u16()?), Incarnation(reader.u32()?));
+    let departures = Departures { returns: reader.varint()?, has_left: false };
     let (zone, admin) = (String::from_utf8_lossy(reader.blob()?).into(), reader.address()?);
     let mut workers = Vec::new();
     for _ in 0..reader.varint::<u8>()? {
@@ -40,7 +43,7 @@ pub(super) fn read_member(reader: &mut Reader) -> Result<Box<Member>, Rejected> 
             return Err(Rejected::Malformed);
         }
     }
-    Ok(Box::new(Member { id, incarnation, zone, admin, workers }))
+    Ok(Box::new(Member { id, incarnation, zone, admin, workers, departures }))
 }
 
 fn next(ports: &Ports) -> Option<Ports> {
@@ -67,7 +70,8 @@ mod tests {
             peers: at(it - 300),
         });
         let (id, incarnation, zone) = (ServerId(9), Incarnation(2), "eu-central-1a".into());
-        let member = Member { id, incarnation, zone, admin: at(1), workers: ports.collect() };
+        let (workers, departures) = (ports.collect(), Departures { returns: 300, has_left: false });
+        let member = Member { id, incarnation, zone, admin: at(1), workers, departures };
         let mut bytes = Vec::new();
         write_member(&member, &mut bytes);
         assert_eq!(*read_member(&mut Reader::new(&bytes)).unwrap(), member);

@@ -104,6 +104,7 @@ impl Control {
 fn renew_lease<G: Game>(cx: &mut Context<G>, shards: &Shards<G>) {
     let now = cx.env.now;
     cx.vitals.load.lease_quorum = cx.view().promised_quorum();
+    cx.vitals.load.departures = cx.view().departures();
     if !shards.maybe_mine().any(|shard| shard.is_mine(now)) {
         // It can lead only by a later write to the coordinator, which shows that no loss came before.
         return cx.lease.renew(now);
@@ -135,9 +136,8 @@ fn speaks_for_its_id<G: Game>(cx: &Context<G>, shards: &Shards<G>) -> bool {
 }
 
 fn outlast_leases<G: Game>(cx: &Context<G>, shards: &mut Shards<G>) {
-    if shards.awake().any(|shard| shard.core.placement.loss_accepted) {
-        let behind = cx.view().servers_behind(shards.era_sum(), speaks_for_its_id(cx, shards));
-        let unaware = behind + cx.retirements.len();
+    if cx.leavers.is_empty() && shards.awake().any(|shard| shard.core.placement.loss_accepted) {
+        let unaware = cx.view().servers_behind(shards.era_sum(), speaks_for_its_id(cx, shards));
         shards.for_each_awake(|shard| shard.core.note_unaware(cx.env.now, unaware));
     }
 }

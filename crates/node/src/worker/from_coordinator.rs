@@ -29,8 +29,8 @@ impl<G: Game> Worker<G> {
         self.cx.env.now = now;
         // After a reconnection, records come in the order of their keys. A leader must not count on
         // a smaller majority before it has heard of a loss that was accepted earlier.
-        if member.is_retired() && !self.leads_nothing() {
-            self.cx.retirements.push((now, member));
+        if !member.is_expected() && !self.leads_nothing() {
+            self.cx.leavers.push((now, member));
         } else {
             admit(&mut self.cx, &member);
         }
@@ -96,14 +96,14 @@ impl<G: Game> Worker<G> {
         lease_check.needs_map(env.now)
             || lease.is_due(env.now)
             || renewal.is_overdue(env.now)
-            || !self.cx.retirements.is_empty()
+            || !self.cx.leavers.is_empty()
     }
 
     /// Says that it has been given every placement that the coordinator held at `as_of`.
     pub fn handle_current_map(&mut self, as_of: Time) {
         self.cx.lease_check.handle_current_map(as_of);
         self.cx.lease.renew(as_of);
-        let due = self.cx.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of);
+        let due = self.cx.leavers.extract_if(.., |(heard_at, _)| *heard_at <= as_of);
         for (_, member) in Vec::from_iter(due) {
             admit(&mut self.cx, &member);
         }

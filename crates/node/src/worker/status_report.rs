@@ -12,10 +12,12 @@ use crate::shard::Shard;
 use crate::status::{Condition, Exposure, Load, ServerStatus, ShardHealth, ShardStatus, Status};
 
 pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status {
-    let servers = view.members().map(|member| ServerStatus {
-        member: member.clone(),
-        loads: member.peers().map(|(peer, _)| view.load(peer)).collect(),
-        rounds: member.peers().map(|(peer, _)| view.round(peer)).collect(),
+    let servers = view.unretired().map(|member| {
+        let mut reports = member.peers().map(|(peer, _)| (view.load(peer), view.round(peer)));
+        // The workers of a server that has left are down.
+        let reports = member.workers.iter().map(|_| reports.next().unwrap_or_default());
+        let (loads, rounds) = reports.unzip();
+        ServerStatus { member: member.clone(), loads, rounds }
     });
     let lacks_zones = view.is_zoned() && view.working_zones() < 3;
     let spare_servers = view.spare_servers();

@@ -239,7 +239,7 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
     let deadline = Instant::now() + HEARD_OF_WITHIN;
     loop {
         let status = status(hub).await?;
-        let absent = status.servers.iter().filter(|it| is_absent(it));
+        let absent = status.servers.iter().filter(|it| is_absent(it) && it.member.is_expected());
         let absent: Vec<_> = absent.map(|it| it.member.id.0.to_string()).collect();
         let is_resuming = |shard: &ShardStatus| {
             hub.coordinator
@@ -253,7 +253,8 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
             let moved = moves.unknown_to_leader(&map, shard).into_iter();
             let moved = moved.map(|it| format!("{} (at its former address)", it.0));
             let unaware = Vec::from_iter(absent.iter().cloned().chain(moved));
-            (unaware.len() + map.retired.len() > too_few.into()).then_some(unaware)
+            (unaware.len() + map.retired.len() + map.departures as usize > too_few as usize)
+                .then_some(unaware)
         });
         let Some(unaware) = enough else { return Ok(()) };
         if Instant::now() > deadline {
@@ -308,13 +309,17 @@ fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<()> {
 
 /// Gossip gives the quorum of a server's latest process. If a leader's ID has moved since, the leader
 /// may have been cut off while the cluster was smaller, and so need only one peer.
-fn too_few_for_lease(hub: &Hub, status: &Status, map: &Map, shard: ShardId) -> Option<u16> {
+fn too_few_for_lease(hub: &Hub, status: &Status, map: &Map, shard: ShardId) -> Option<u32> {
     let (_, placement) = map.placements.get(&shard)?;
     let has_moved = placement.possible_leaders().any(|leader| {
         let moved_at = hub.coordinator.epochs_at_move(leader.worker.server).remove(&shard);
         moved_at.is_some_and(|epoch| placement.was_led_as_of(epoch))
     });
-    if has_moved { Some(1) } else { status.too_few_for_any_lease(placement) }
+    if has_moved {
+        Some(status.too_few_for_unknown_lease())
+    } else {
+        status.too_few_for_any_lease(placement)
+    }
 }
 
 /// For each server that is up, the shards' epochs when its ID last moved.
@@ -384,7 +389,7 @@ fn advance(
     map: &Map,
     (shard, old_era): (ShardId, Era),
     stalled: Option<&ShardStatus>,
-    (word, may_be_unaware): (Word, u16),
+    (word, may_be_unaware): (Word, u32),
     unix_s: u64,
 ) -> Progress {
     let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();

@@ -47,7 +47,9 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
     let help = "How many servers could crash at once now, and leave every shard served.";
     scrape.add("crashes_survived", help, &[], crashes_survived(&status.shards).into());
     for (name, zone) in crate::hub::members::by_zone(&status.servers) {
-        for (state, count) in [("up", zone.up), ("down", zone.servers - zone.up)] {
+        for (state, count) in
+            [("up", zone.up), ("down", zone.servers - zone.up), ("left", zone.left)]
+        {
             let labels = [("member_zone", name), ("state", state)];
             scrape.add(
                 "members",

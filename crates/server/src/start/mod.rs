@@ -56,6 +56,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     let world = read_world(staging::world_file(config.world.as_deref()).as_deref())?;
     let game = Loaded::<G>::load_under(supervisor.clone(), config.cluster.world_seed, &world)
         .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
+    drop(world);
     process::abort_on_panic();
     process::keep_freed_memory();
     let secrets = Secrets::load(config.secrets.as_deref())?;
@@ -115,6 +116,7 @@ fn join<G: Served>(
         zone: config.zone.clone(),
         admin: config.admin.advertised(),
         workers: config.advertised_ports(),
+        departures: Default::default(),
     };
     // To register voids the disks' seals, so from here a request to stop must wait for new ones.
     let stop = Stop::in_good_order();
@@ -183,7 +185,12 @@ fn serve_until_stopped(
     let _secrets = follow_secrets(hub.clone())?;
     let outcome = runtime.block_on(async {
         let is_drained = serve(hub.clone(), listener, &endings, stop).await?;
-        if hub.config.retire_on_stop { shutdown::retire(hub, is_drained).await } else { Ok(()) }
+        if hub.config.retire_on_stop {
+            shutdown::retire(hub, is_drained).await?;
+        } else if is_drained {
+            shutdown::leave(hub).await;
+        }
+        anyhow::Ok(())
     });
     let sealed = versions.seal();
     // Only these two endings tell an operator that the cluster can start again by itself.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use surefoot_node::rank::Rank;
-use surefoot_node::status::{Condition, Load, ServerStatus, ShardHealth, ShardStatus, StoreHealth};
+use surefoot_node::status::{Condition, Load, ServerStatus, StoreHealth};
 use surefoot_service::signals::Stop;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -26,6 +26,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(4);
 /// A worker has counted its unsaved players anew by then, and told its followers.
 const RECOUNTED_AFTER: Duration = Duration::from_millis(150);
 const LONGEST_SYNC: Duration = Duration::from_secs(8);
+const LONGEST_DEPARTURE: Duration = Duration::from_secs(2);
 
 /// The stop was orderly and the disks are sealed, but they are still needed.
 #[derive(Debug, thiserror::Error)]
@@ -77,14 +78,19 @@ pub async fn retire(hub: Arc<Hub>, is_drained: bool) -> Result<()> {
     Ok(())
 }
 
-/// A shard may still name an earlier start of this server, or be stalled for want of its disk.
+/// For a server that has stopped, drained. The others then need it for no quorum, until it starts again.
+pub async fn leave(hub: Arc<Hub>) {
+    let leaving = tokio::task::spawn_blocking(move || hub.coordinator.leave(&hub.me));
+    let left = async { timeout(LONGEST_DEPARTURE, leaving).await?? };
+    match left.await {
+        Ok(()) => tracing::info!("it has left the cluster, and may return with any disk"),
+        Err(error) => tracing::warn!("it could not say that it has left: {error:#}"),
+    }
+}
+
 async fn is_unneeded(hub: &Hub) -> bool {
     let Some((reports, status)) = hub.reports().await.zip(hub.status().await) else { return false };
-    let may_need_it = |shard: &ShardStatus| {
-        matches!(shard.health, ShardHealth::Stalled(_))
-            || shard.leader.iter().chain(&shard.followers).any(|it| it.server == hub.me.id)
-    };
-    reports.iter().all(|report| report.drained) && !status.shards.iter().any(may_need_it)
+    reports.iter().all(|report| report.drained) && status.can_do_without(hub.me.id)
 }
 
 /// Stops every worker for good. Each waits for up to `patience` for a moment at which it leaves nobody

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use surefoot_coordinator::roll_call::StoreCheck;
+use surefoot_coordinator::roll_call::{StoreCheck, remembers};
 use surefoot_coordinator::{Coordinator, Versions};
 use surefoot_game::Game;
 use surefoot_node::RecoveredExt;
@@ -29,6 +29,7 @@ use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
 use crate::hub::Hub;
 
 const RETIRED: &str = "retired/";
+const LEFT: &str = "left/";
 const WORKER: &str = "worker/";
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
@@ -108,12 +109,14 @@ impl VersionsFile {
     /// Registers this process by `register`, breaks the last one's seal, and begins the roll call.
     pub fn join(&self, register: impl Fn() -> Result<Member>) -> Result<Member> {
         let mut saved = self.saved.lock();
+        let before = self.coordinator.read(|map| map.members.get(&self.id).cloned());
         let mut me = register()?;
         // The last process may have registered with an old copy of the coordinator.
         while me.incarnation.0 <= saved.incarnation {
             me = register()?;
         }
-        let remembers = saved.is_sealed && me.incarnation.0 == saved.incarnation + 1;
+        let sealed_by = saved.is_sealed.then_some(Incarnation(saved.incarnation));
+        let remembers = remembers(me.incarnation, sealed_by, before.as_ref());
         (saved.incarnation, saved.is_sealed) = (me.incarnation.0, false);
         // A disk that takes no file takes no replica either, so that need not end the server.
         if write(&self.file, &saved).is_err() && self.file.exists() {
@@ -168,7 +171,9 @@ impl VersionsFile {
         // The coordinator has no such keys, and version 0 claims no write.
         self.coordinator.read(|map| {
             versions.extend(map.retired.iter().map(|it| (format!("{RETIRED}{}", it.0), 0)));
-            for Member { id, workers, .. } in map.members.values() {
+            for Member { id, incarnation, workers, departures, .. } in map.members.values() {
+                let left = format!("{LEFT}{}.{}", id.0, incarnation.0);
+                versions.extend(departures.has_left.then_some((left, 0)));
                 versions.extend((0..workers.len()).map(|it| (format!("{WORKER}{}.{it}", id.0), 0)));
             }
         });
@@ -189,6 +194,7 @@ impl VersionsFile {
 pub struct KnownMember {
     pub is_retired: bool,
     version: u32,
+    pub has_left: bool,
     /// Earlier releases did not note it.
     pub workers: Option<usize>,
 }
@@ -199,9 +205,10 @@ pub fn members(data: &Path, cluster: u64) -> Result<BTreeMap<ServerId, KnownMemb
     let member = |(key, &version): (&String, &u32)| {
         let id: u16 = key.strip_prefix("member/")?.parse().ok()?;
         let is_retired = versions.contains_key(&format!("{RETIRED}{id}"));
+        let has_left = versions.contains_key(&format!("{LEFT}{id}.{version}"));
         let has_worker = |index: &usize| versions.contains_key(&format!("{WORKER}{id}.{index}"));
         let workers = (0..).take_while(has_worker).last().map(|last| last + 1);
-        Some((ServerId(id), KnownMember { is_retired, version, workers }))
+        Some((ServerId(id), KnownMember { is_retired, version, has_left, workers }))
     };
     Ok(versions.iter().filter_map(member).collect())
 }

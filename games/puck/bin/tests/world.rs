@@ -16,6 +16,8 @@ mod races;
 mod refusals;
 #[path = "world/revisions.rs"]
 mod revisions;
+#[path = "world/scaling.rs"]
+mod scaling;
 #[path = "world/unread_events.rs"]
 mod unread_events;
 

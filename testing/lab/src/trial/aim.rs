@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use surefoot_load::scenario::{Partner, Target};
@@ -37,8 +37,10 @@ pub fn aim(
         Target::Same(_) => {
             return Ok(Struck { shards_before: status.shards.clone(), ..earlier()?.clone() });
         }
-        Target::All => {
-            let servers = rig.servers.iter().map(|server| server.config.id).collect();
+        Target::All | Target::Beyond(_) => {
+            let kept = if let Target::Beyond(kept) = target { *kept } else { 0 };
+            ensure!(kept < rig.servers.len(), "there are only {} servers", rig.servers.len());
+            let servers = rig.servers[kept..].iter().map(|server| server.config.id).collect();
             return Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() });
         }
         Target::Busiest => best(rig, &[], |id| sessions(status, id)),

@@ -164,6 +164,8 @@ pub enum Target {
     Random,
     /// Every server.
     All,
+    /// Every server but the first so many, which is what Kubernetes stops to scale down.
+    Beyond(usize),
     /// A relay.
     Relay,
     /// A view server.
@@ -344,13 +346,16 @@ impl TryFrom<String> for Target {
             ("coordinator", _) => Target::Coordinator,
             ("store", _) => Target::Store,
             ("zone", _) => Target::Zone,
+            (_, Some(("beyond", kept))) => Target::Beyond(
+                kept.parse().map_err(|_| format!("`{kept}` is no count of servers"))?,
+            ),
             (_, Some(("same", id))) => Target::Same(id.into()),
             (_, Some(("heir", id))) => Target::Heir(id.into()),
             (_, Some(("peer", id))) => Target::Peer(id.into()),
             _ => {
                 return Err(format!(
                     "unknown target `{text}`, expected busiest, random, all, relay, view, \
-                     coordinator, store, zone, same:ID, heir:ID or peer:ID"
+                     coordinator, store, zone, beyond:N, same:ID, heir:ID or peer:ID"
                 ));
             }
         })

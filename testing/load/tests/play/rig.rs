@@ -316,7 +316,17 @@ impl<const CODES: bool> World<CODES> {
                 let workers =
                     vec![Ports { players: endpoint(id), players_ipv6: None, peers: endpoint(id) }];
                 let (admin, id, zone) = (endpoint(id), ServerId(id), String::new());
-                worker.handle_member(Time(0), Member { id, incarnation, zone, admin, workers });
+                worker.handle_member(
+                    Time(0),
+                    Member {
+                        id,
+                        incarnation,
+                        zone,
+                        admin,
+                        workers,
+                        departures: Default::default(),
+                    },
+                );
             }
             (server, Server { worker, out: Outbox::default(), disk: MemoryDisk::default() })
         };

@@ -78,7 +78,8 @@ impl<'a> Fleet<'a> {
     }
 
     pub fn members(&self) -> Vec<Member> {
-        self.coordinator.read(|map| map.members.values().cloned().collect())
+        self.coordinator
+            .read(|map| map.members.values().filter(|it| it.is_expected()).cloned().collect())
     }
 
     pub fn client_of(&self, member: &Member) -> Result<AdminClient> {
