@@ -41,8 +41,8 @@ spec:
           args:
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/etcd/data
-            - --listen-client-urls=http://$(POD_IP):2379
-            - --listen-peer-urls=http://$(POD_IP):2380
+            - --listen-client-urls=http://$(HOST):2379
+            - --listen-peer-urls=http://$(HOST):2380
             - --advertise-client-urls=http://$(POD_NAME).etcd:2379
             - --initial-advertise-peer-urls=http://$(POD_NAME).etcd:2380
             - --initial-cluster=etcd-0=http://etcd-0.etcd:2380,etcd-1=http://etcd-1.etcd:2380,etcd-2=http://etcd-2.etcd:2380
@@ -58,6 +58,8 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
+            # `ipv6/` puts this in brackets.
+            - { name: HOST, value: $(POD_IP) }
           ports:
             - { name: client, containerPort: 2379 }
           readinessProbe:

@@ -2,7 +2,9 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: surefoot
-resources: [etcd.yaml, postgres.yaml, servers.yaml, relays.yaml, network.yaml]
+resources: [etcd.yaml, postgres.yaml, servers.yaml, relays.yaml, views.yaml, network.yaml]
+# If the first address of pods and nodes is IPv6:
+# components: [ipv6]
 images:
   - { name: surefoot, newName: registry.example.com/surefoot, newTag: 0.1.0 }
   - { name: surefoot-postgres, newName: registry.example.com/surefoot-postgres, newTag: 0.1.0 }

@@ -39,9 +39,30 @@ spec:
     # From anywhere, because relays have their nodes' addresses. One port for each worker.
     - ports:
         - { protocol: UDP, port: 7000, endPort: 7001 }
-    # Your backend and your monitoring.
+    # View servers, your backend and your monitoring.
     - from:
+        - podSelector:
+            matchLabels: { app.kubernetes.io/name: surefoot-view }
         - namespaceSelector:
             matchLabels: { surefoot/api: "true" }
       ports:
         - { protocol: TCP, port: 7600 }
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: surefoot-view
+spec:
+  podSelector:
+    matchLabels: { app.kubernetes.io/name: surefoot-view }
+  ingress:
+    - ports:
+        - { protocol: UDP, port: 7700 }
+    # Other view servers, your backend and your monitoring.
+    - from:
+        - podSelector:
+            matchLabels: { app.kubernetes.io/name: surefoot-view }
+        - namespaceSelector:
+            matchLabels: { surefoot/api: "true" }
+      ports:
+        - { protocol: TCP, port: 7699 }

@@ -32,8 +32,8 @@ spec:
             - --servers=surefoot:7000
             - --secrets=/etc/surefoot/secrets/relay.toml
             - --threads=2
-            - --players=$(HOST_IP):7900
-            - --admin=$(HOST_IP):7899
+            - --players=$(HOST):7900
+            - --admin=$(HOST):7899
             # Within the MTU of an overlay network.
             - --bundle-bytes=1380
             - --log-json
@@ -41,6 +41,8 @@ spec:
             - name: HOST_IP
               valueFrom:
                 fieldRef: { fieldPath: status.hostIP }
+            # `ipv6/` puts this in brackets.
+            - { name: HOST, value: $(HOST_IP) }
           ports:
             - { name: admin, containerPort: 7899 }
           livenessProbe:

@@ -5,6 +5,7 @@ metadata:
 spec:
   serviceName: surefoot
   # Two in each of three zones: a server that is lost or drained leaves a spare in its own.
+  # Scale to any number from this up, and back, in one step.
   replicas: 6
   # A server that is alone is never ready, so none may wait for the one before it.
   podManagementPolicy: Parallel
@@ -46,9 +47,9 @@ spec:
             - --config=/etc/surefoot/config/server.toml
             - --id=$(POD_INDEX)
             - --zone=$(ZONE)
-            - --set=players.bind=$(POD_IP):7000
-            - --set=peers.bind=$(POD_IP):7300
-            - --set=admin.bind=$(POD_IP):7600
+            - --set=players.bind=$(HOST):7000
+            - --set=peers.bind=$(HOST):7300
+            - --set=admin.bind=$(HOST):7600
           env:
             - name: POD_INDEX
               valueFrom:
@@ -60,6 +61,8 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
+            # `ipv6/` puts this in brackets.
+            - { name: HOST, value: $(POD_IP) }
           ports:
             - { name: admin, containerPort: 7600 }
           # It answers only once it has read its disks and reached etcd.

@@ -437,3 +437,91 @@ tests:
       - expr: count(ALERTS{alertname="SurefootMajorityAtRisk", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 0 }]
+
+  - name: SurefootNoRelays fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_relays_heard{instance="a"}', values: 2x4 0x56 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootNoRelays", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootNoRelays is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_relays_heard{instance="a"}', values: 2x4 0x56 }
+      - { series: 'surefoot_relays_heard{instance="b"}', values: 2x4 1x56 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootNoRelays", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootViewServerDown fires
+    interval: 15s
+    input_series:
+      - { series: 'up{job="surefoot-view",instance="v"}', values: 1x60 }
+      - { series: 'surefoot_view_ready{job="surefoot-view",instance="v"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootViewServerDown", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootViewServerDown is quiet
+    interval: 15s
+    input_series:
+      - { series: 'up{job="surefoot-view",instance="v"}', values: 1x60 }
+      - { series: 'surefoot_view_ready{job="surefoot-view",instance="v"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootViewServerDown", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootNoViewServers fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_views_heard{instance="a"}', values: 2x4 0x56 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootNoViewServers", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootNoViewServers is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_views_heard{instance="a"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootNoViewServers", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootEventsUnread fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_unread_events_oldest_seconds', values: 0+15x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootEventsUnread", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootEventsUnread is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_unread_events_oldest_seconds', values: 5x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootEventsUnread", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootEventsNearlyDropped fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_unread_events_fullest', values: 3000x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootEventsNearlyDropped", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootEventsNearlyDropped is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_unread_events_fullest', values: 2000x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootEventsNearlyDropped", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]

@@ -193,3 +193,43 @@ groups:
         annotations:
           summary: A relay does not answer, or hears no server.
           runbook: docs/runbook-load.md#surefootrelaydown
+
+      - alert: SurefootNoRelays
+        expr: max(surefoot_relays_heard) == 0 and max(max_over_time(surefoot_relays_heard[1d])) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No server hears a relay, so relayed players cannot play.
+          runbook: docs/runbook-load.md#surefootnorelays
+
+      - alert: SurefootViewServerDown
+        expr: up{job="surefoot-view"} == 0 or surefoot_view_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A view server does not answer, or gets no frames.
+          runbook: docs/runbook-load.md#surefootviewserverdown
+
+      - alert: SurefootNoViewServers
+        expr: max(surefoot_views_heard) == 0 and max(max_over_time(surefoot_views_heard[1d])) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No server hears a view server, so players see nobody else.
+          runbook: docs/runbook-load.md#surefootnoviewservers
+
+      - alert: SurefootEventsUnread
+        expr: max(surefoot_unread_events_oldest_seconds) > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The backend has left events unacknowledged for over a minute.
+          runbook: docs/runbook-load.md#surefooteventsunread
+
+      - alert: SurefootEventsNearlyDropped
+        expr: max(surefoot_unread_events_fullest) > 2048
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: A shard holds over half of the 4,096 events that it can keep for the backend.
+          runbook: docs/runbook-load.md#surefooteventsnearlydropped

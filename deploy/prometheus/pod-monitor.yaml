@@ -1,4 +1,4 @@
-# The same two jobs, for the Prometheus Operator.
+# The same three jobs, for the Prometheus Operator.
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
@@ -8,6 +8,6 @@ spec:
   jobLabel: app.kubernetes.io/name
   selector:
     matchExpressions:
-      - { key: app.kubernetes.io/name, operator: In, values: [surefoot, surefoot-relay] }
+      - { key: app.kubernetes.io/name, operator: In, values: [surefoot, surefoot-relay, surefoot-view] }
   podMetricsEndpoints:
     - { port: admin, interval: 5s }

@@ -1,4 +1,4 @@
-# The alerts and the dashboard go by these two job names, and expect one cluster.
+# The alerts and the dashboard go by these three job names, and expect one cluster.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -12,3 +12,6 @@ scrape_configs:
   - job_name: surefoot-relay
     static_configs:
       - targets: [10.1.0.1:7899]
+  - job_name: surefoot-view
+    static_configs:
+      - targets: [10.0.0.7:7699]

@@ -37,8 +37,8 @@ pub use self::problem::Problem;
 pub use self::rewind::{Rewind, RewindAnswer, Rewound, RewoundPlayer, SavedPresence};
 pub use self::secrets::Secrets;
 pub use self::status::{
-    ClusterStatus, Failover, HEALTH_NAMES, Readiness, ReadinessCheck, StatusQuery, condition_name,
-    health_name,
+    ClusterStatus, Contact, Failover, HEALTH_NAMES, Readiness, ReadinessCheck, StatusQuery,
+    condition_name, health_name,
 };
 pub use self::store::{StoreLoss, StoreStatus};
 pub use self::trace::{Trace, TraceQuery, TracedInput};

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::Identity;
+use surefoot_types::events::EventBacklog;
 use surefoot_types::map::{ServerId, WorkerId};
 use surefoot_types::status::{Condition, ServerStatus, ShardHealth, ShardStatus};
 use utoipa::{IntoParams, ToSchema};
@@ -59,7 +60,8 @@ pub struct ClusterStatus {
     /// or quorum needs it), `returns` (how often it has started after that), `workers` (their `players` and `peers`
     /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `session_limit`,
     /// `busy_percent`, `punctuality` (the `on_time_share` of the last five seconds' inputs, and what
-    /// the rest were `late_because` of), `store`, `unsaved`, `outvoted`, `lease_quorum`, `departures`, `followers`,
+    /// the rest were `late_because` of), `store`, `unsaved`, `events` (how many are `unread`, how many
+    /// the `fullest` shard has, and the age of the oldest, `oldest_s`), `outvoted`, `lease_quorum`, `departures`, `followers`,
     /// `lacks_coordinator`, and `is_drained` if a drain has emptied it).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
@@ -69,11 +71,34 @@ pub struct ClusterStatus {
     /// could crash at once now, and leave it served.
     #[schema(value_type = Vec<Object>)]
     pub shards: Vec<ShardStatus>,
+    /// The machines with relays that have called that server in the last ten minutes.
+    #[serde(default)]
+    pub relays: Vec<Contact>,
+    /// The view servers that have.
+    #[serde(default)]
+    pub views: Vec<Contact>,
     /// The latest that this server has seen since it started, oldest first.
     pub failovers: Vec<Failover>,
 }
 
+/// A relay's machine or a view server, as one server hears it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Contact {
+    /// Where players reach it. A relay's has no port.
+    pub address: String,
+    /// How long ago it last called.
+    #[schema(format = Int64)]
+    pub silence_ms: u32,
+    /// Whether that is too long for one that runs.
+    pub is_silent: bool,
+}
+
 impl ClusterStatus {
+    /// The events that wait for the backend.
+    pub fn event_backlog(&self) -> EventBacklog {
+        self.servers.iter().flat_map(|it| &it.loads).map(|it| it.events).sum()
+    }
+
     /// Whether every shard is served and would survive any one crash.
     pub fn is_protected(&self) -> bool {
         self.shards.iter().all(|shard| shard.health == ShardHealth::Protected)

@@ -9,6 +9,27 @@ use surefoot_game::{Era, SessionId, Tick, WorldTime};
 /// A shard keeps so many events that the backend has not acknowledged, and then drops the oldest.
 pub const MAX_UNACKNOWLEDGED_EVENTS: usize = 4_096;
 
+/// The events that the backend has not acknowledged, in some shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventBacklog {
+    /// In all of them.
+    pub unread: u32,
+    /// In the one that has the most, out of [`MAX_UNACKNOWLEDGED_EVENTS`].
+    pub fullest: u32,
+    /// The age of the oldest, in seconds of world time.
+    pub oldest_s: u32,
+}
+
+impl std::iter::Sum for EventBacklog {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, it| EventBacklog {
+            unread: sum.unread.saturating_add(it.unread),
+            fullest: sum.fullest.max(it.fullest),
+            oldest_s: sum.oldest_s.max(it.oldest_s),
+        })
+    }
+}
+
 /// One event. No other has the same session, tick and index.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Event {

@@ -56,6 +56,7 @@ impl Load {
             is_drained: _,
             is_saving: _,
             unsaved: _,
+            events: _,
             lease_quorum: _,
             departures: _,
             followers: _,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Era;
 use surefoot_wire::{Epoch, ShardId};
 
+use crate::events::EventBacklog;
 use crate::map::{Member, Placement, ServerId, WorkerId};
 use crate::punctuality::Punctuality;
 
@@ -62,6 +63,9 @@ pub struct Load {
     pub store: StoreHealth,
     /// The offline players that it has yet to write to the store. While it drains, the online too.
     pub unsaved: u32,
+    /// The events that wait for the backend, in the shards that it leads.
+    #[serde(default)]
+    pub events: EventBacklog,
     /// Whether it failed to replay steps that two other servers agree on, so that its rules differ
     /// from theirs. That lasts while the one that replayed them could take shards in its place.
     pub outvoted: bool,

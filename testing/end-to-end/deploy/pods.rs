@@ -20,11 +20,13 @@ const SERVERS: u8 = 4;
 const ETCD_HOSTS: u8 = 160;
 const SERVER_HOSTS: u8 = 170;
 const RELAY_HOSTS: u8 = 180;
+const VIEW_HOSTS: u8 = 185;
 const STORE_HOST: u8 = 190;
 
 pub struct Pods {
     pub servers: Vec<Pod>,
     pub relay: Pod,
+    pub view: Pod,
     _etcd: Vec<Pod>,
     _store: Process,
     secrets: Secrets,
@@ -64,8 +66,9 @@ impl Pods {
         let store = Process(store.arg(format!("--bind={}", store_address())).spawn().unwrap());
         let servers: Vec<_> = (0..SERVERS).map(|it| start("servers", SERVER_HOSTS, it)).collect();
         let relay = start("relays", RELAY_HOSTS, 0);
-        servers.iter().chain([&relay]).for_each(Pod::wait_for_probes);
-        Pods { servers, relay, _etcd: etcd, _store: store, secrets, directory }
+        let view = start("views", VIEW_HOSTS, 0);
+        servers.iter().chain([&relay, &view]).for_each(Pod::wait_for_probes);
+        Pods { servers, relay, view, _etcd: etcd, _store: store, secrets, directory }
     }
 
     pub fn file(&self, name: &str) -> PathBuf {
@@ -94,9 +97,11 @@ impl Pod {
 
         let mut meanings = Vec::new();
         for variable in list(&container["env"]) {
-            let value = match text(&variable["valueFrom"]["fieldRef"]["fieldPath"]) {
+            let field = variable["valueFrom"]["fieldRef"]["fieldPath"].as_str();
+            let value = match field.unwrap_or_else(|| text(&variable["value"])) {
+                "spec.nodeName" => "node-1".into(),
                 "metadata.name" => name.clone(),
-                "status.podIP" | "status.hostIP" => ip.clone(),
+                "status.podIP" | "status.hostIP" | "$(POD_IP)" | "$(HOST_IP)" => ip.clone(),
                 "metadata.labels['apps.kubernetes.io/pod-index']" => index.to_string(),
                 // Some clouds number their zones, which must still be read as names.
                 "metadata.labels['topology.kubernetes.io/zone']" => (index % 3).to_string(),
@@ -124,6 +129,9 @@ impl Pod {
             secrets.write(&file("secrets/secrets.toml")).unwrap();
         } else if manifest == "relays" {
             secrets.for_relays().write(&file("secrets/relay.toml")).unwrap();
+        } else if manifest == "views" {
+            secrets.for_views().write(&file("secrets/view.toml")).unwrap();
+            fs::write(file("config/node-1"), format!("{ip}:7700")).unwrap();
         }
 
         let mut command = Command::new(container["command"][0].as_str().unwrap_or(SUREFOOT));

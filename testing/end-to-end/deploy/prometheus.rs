@@ -22,7 +22,9 @@ impl Prometheus {
         config["global"] = json!({ "scrape_interval": "1s", "evaluation_interval": "1s" });
         config["rule_files"] = json!([deploy("prometheus/alerts.yml")]);
         let servers: Vec<_> = pods.servers.iter().map(|pod| &pod.admin).collect();
-        for (job, targets) in [servers, vec![&pods.relay.admin]].into_iter().enumerate() {
+        for (job, targets) in
+            [servers, vec![&pods.relay.admin], vec![&pods.view.admin]].into_iter().enumerate()
+        {
             config["scrape_configs"][job]["static_configs"][0]["targets"] = json!(targets);
         }
         fs::write(pods.file("prometheus.yml"), config.to_string()).unwrap();

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
+use surefoot_node::events::{EventBacklog, MAX_UNACKNOWLEDGED_EVENTS};
 use surefoot_node::status::{Condition, Exposure, Load, ServerStatus, crashes_survived};
 use surefoot_server::hub::NO_DATE;
 use surefoot_server::hub::{members, stalls};
 use surefoot_server::process::unix_ms;
 
-use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
+use crate::api::{ClusterStatus, Contact, HEALTH_NAMES, StoreStatus, condition_name, health_name};
 
 const FAILOVERS_SHOWN: usize = 5;
 /// With fewer, one shard more or less makes too great a difference between two workers.
@@ -31,6 +32,13 @@ pub fn describe(status: &ClusterStatus) -> String {
     lines.extend(status.servers.iter().filter_map(lateness));
     lines.extend(undated(&status.servers));
     lines.extend(store(&status.store));
+    lines.extend(events(status.event_backlog()));
+    lines.extend(contacts(
+        &status.relays,
+        "relay's machine",
+        "Players with relayed tokens cannot play.",
+    ));
+    lines.extend(contacts(&status.views, "view server", "Players see nobody else."));
     if !status.is_served() {
         lines.push("Shards that are not served may hold more players whom the store lacks.".into());
     }
@@ -77,6 +85,31 @@ fn lateness(server: &ServerStatus) -> Option<String> {
         "Server {} answers {late_percent:.1}% of its inputs late: {why}.",
         server.member.id.0
     ))
+}
+
+fn events(EventBacklog { unread, fullest, oldest_s }: EventBacklog) -> Option<String> {
+    let room = match MAX_UNACKNOWLEDGED_EVENTS.saturating_sub(fullest as usize) {
+        0 => "A shard is full, and drops its oldest".into(),
+        room => format!("The fullest shard has room for {room} more"),
+    };
+    (unread > 0).then(|| {
+        format!("{unread} events wait for the backend, the oldest for {oldest_s} s. {room}.")
+    })
+}
+
+/// `without` says what happens while none is heard.
+fn contacts(all: &[Contact], kind: &str, without: &str) -> Vec<String> {
+    let (silent, heard): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_silent);
+    let silence = |it: &&Contact| {
+        format!("The {kind} at {} has been silent for {} s.", it.address, it.silence_ms / 1_000)
+    };
+    let summary = match &Vec::from_iter(heard.iter().map(|it| &*it.address))[..] {
+        [] if silent.is_empty() => None,
+        [] => Some(format!("No {kind} is up. {without}")),
+        [one] => Some(format!("One {kind} is up, at {one}.")),
+        many => Some(format!("A {kind} is up at each of {} addresses.", many.len())),
+    };
+    summary.into_iter().chain(silent.iter().map(silence)).collect()
 }
 
 fn undated(servers: &[ServerStatus]) -> Option<String> {

@@ -129,6 +129,11 @@ async fn metrics(State(board): Shared, rewinder: Arc<Rewinder>) -> Answer<impl I
     }
     let figures = board.figures.lock().players();
     for (name, help, value) in [
+        (
+            "view_ready",
+            "Whether its frames are fresh.",
+            board.latest().is_fresh(board.now()).into(),
+        ),
         ("view_watchers", "Clients that it serves.", report.watchers as u64),
         ("view_players", "Players in its tiles or in range.", board.latest().players() as u64),
         ("view_figures", "Figures in its tiles or in range.", figures as u64),

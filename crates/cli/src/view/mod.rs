@@ -56,8 +56,8 @@ pub struct View {
     /// Where it takes clients' datagrams
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7700")]
     players: SocketAddr,
-    /// Where clients reach that port [default: --players]
-    #[arg(long, value_name = "IP:PORT")]
+    /// Where clients reach that port, or @FILE to read that from a file [default: --players]
+    #[arg(long, value_name = "IP:PORT", value_parser = crate::config::address_or_file)]
     advertise: Option<SocketAddr>,
     /// Where clients reach it by IPv6, beside an IPv4 --advertise. It needs --players [::]:PORT
     #[arg(long, value_name = "[IP]:PORT")]
@@ -72,7 +72,7 @@ pub struct View {
     #[arg(long, env = "SUREFOOT_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
     /// The file that the game builds its world from
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "SUREFOOT__WORLD", value_name = "FILE")]
     world: Option<PathBuf>,
     /// Where `surefoot stage` puts releases. Without it, the view server ends at a patch
     #[arg(long, value_name = "DIR")]
@@ -174,7 +174,7 @@ impl View {
         let feed = Feed::new(board.clone(), self.cluster.clone(), builds, self.ca.as_deref())?;
         let served = feed.join().await?;
         let Started { range, has_world_time } = start(self, board, &world, &served, endpoint)?;
-        drop(world);
+        process::give_back(world);
         let rewinder =
             Arc::new(Rewinder::new(board.clone(), range, served.shards, has_world_time)?);
         let gateway = self.browsers.gateway(vec![from_this_machine(self.listen())]).await?;

@@ -9,13 +9,14 @@ use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
 use super::trouble::Trouble;
+use crate::events::EventBacklog;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
 use crate::punctuality::{LateCause, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 126;
+const MAX_TOLD_BYTES: usize = 138;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 
@@ -145,6 +146,7 @@ fn is_drift(old: &Load, new: &Load) -> bool {
         busy_percent: 0,
         punctuality: Punctuality::default(),
         unsaved: u32::from(load.unsaved > 0 && load.condition == Condition::Draining),
+        events: EventBacklog::default(),
         ..*load
     };
     let late_parts = |load: &Load| load.punctuality.breach().map(|_| load.punctuality.late_parts);
@@ -221,6 +223,8 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.busy_percent);
     out.put_u8(load.store as u8);
     out.put_varint(load.unsaved);
+    let EventBacklog { unread, fullest, oldest_s } = load.events;
+    [unread, fullest, oldest_s].into_iter().for_each(|it| out.put_varint(it));
     out.put_varint(load.lease_quorum);
     out.put_varint(load.departures);
     out.put_u8(load.outvoted.into());
@@ -250,6 +254,11 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         busy_percent: reader.u8()?,
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         unsaved: reader.varint()?,
+        events: EventBacklog {
+            unread: reader.varint()?,
+            fullest: reader.varint()?,
+            oldest_s: reader.varint()?,
+        },
         lease_quorum: reader.varint()?,
         departures: reader.varint()?,
         outvoted: reader.bool()?,

@@ -3,11 +3,13 @@
 
 use std::collections::VecDeque;
 
-use surefoot_game::{Era, SessionId, Tick, WorldTime};
+use surefoot_game::{Era, SessionId, TICK, Tick, WorldTime};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
-use crate::events::{CarriedEvents, Event, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS};
+use crate::events::{
+    CarriedEvents, Event, EventBacklog, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS,
+};
 
 const EVENT_HEAD_BYTES: usize = 24;
 /// A gap that is carried over is cut to this, so that the count stays short of the next era's.
@@ -59,6 +61,14 @@ impl EventQueue {
 
     pub fn unread(&self) -> usize {
         self.events.len()
+    }
+
+    pub fn backlog(&self, now: Option<WorldTime>) -> EventBacklog {
+        let oldest = self.events.iter().map(|(_, it)| it).find(|it| it.index != Event::GAP_INDEX);
+        let age = now.zip(oldest).map_or(0, |(now, it)| now.0.saturating_sub(it.world_time.0));
+        let (unread, oldest_s) =
+            (self.unread() as u32, (TICK * age.min(u32::MAX.into()) as u32).as_secs());
+        EventBacklog { unread, fullest: unread, oldest_s: oldest_s as u32 }
     }
 
     /// About what they take in a snapshot.

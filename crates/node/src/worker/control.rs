@@ -144,6 +144,9 @@ fn outlast_leases<G: Game>(cx: &Context<G>, shards: &mut Shards<G>) {
 
 fn take_stock_of_store<G: Game>(cx: &mut Context<G>, shards: &Shards<G>) {
     cx.vitals.load.unsaved = shards.awake().map(|shard| shard.unsaved(&cx.vitals) as u32).sum();
+    let led = shards.maybe_mine().filter(|it| it.is_leader()).flat_map(|it| &it.core.replica);
+    let now = cx.env.wall_clock.world_time(cx.env.now);
+    cx.vitals.load.events = led.map(|it| it.sessions.events.backlog(now)).sum();
     let worst = shards.awake().filter_map(|shard| shard.store_health(cx.env.now)).max();
     cx.vitals.store.has_overdue_write = worst == Some(StoreHealth::NotSaving);
     let health = cx.vitals.store.failure(cx.env.now).or(worst).unwrap_or_default();

@@ -68,6 +68,7 @@ pub async fn status(
         await_news_of_silent_servers(&hub).await.ok_or_else(Refusal::worker_is_silent)?;
     }
     let seen = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
+    let reports = hub.reports().await.ok_or_else(Refusal::worker_is_silent)?;
     let ids = seen.servers.iter().map(|it| it.member.id);
     let builds = ids.filter_map(|id| Some((id, hub.coordinator.build_of(id)?))).collect();
     let record = hub.coordinator.cluster_record();
@@ -88,6 +89,8 @@ pub async fn status(
         store: StoreStatus::new(hub.store.is_embedded(), &seen.servers, hub.facts.trouble()),
         servers: seen.servers,
         shards: seen.shards,
+        relays: hub.relay_contacts(&reports),
+        views: hub.view_contacts(),
         failovers: hub.failovers.recent(),
     }))
 }

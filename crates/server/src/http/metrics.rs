@@ -13,7 +13,7 @@ use surefoot_node::counters::Durations;
 use surefoot_node::status::{Condition, StoreHealth, crashes_survived};
 
 use super::caller::Shared;
-use crate::api::{HEALTH_NAMES, condition_name, health_name};
+use crate::api::{Contact, HEALTH_NAMES, condition_name, health_name};
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 use crate::worker::Report;
@@ -47,13 +47,11 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
     let help = "How many servers could crash at once now, and leave every shard served.";
     scrape.add("crashes_survived", help, &[], crashes_survived(&status.shards).into());
     for (name, zone) in crate::hub::members::by_zone(&status.servers) {
-        for (state, count) in
-            [("up", zone.up), ("down", zone.servers - zone.up), ("left", zone.left)]
-        {
+        for (state, count) in [("up", zone.up), ("down", zone.servers - zone.up)] {
             let labels = [("member_zone", name), ("state", state)];
             scrape.add(
                 "members",
-                "The cluster's servers that are not retired.",
+                "The cluster's servers that have not left, and are not retired.",
                 &labels,
                 count as f64,
             );
@@ -92,17 +90,22 @@ impl Scrape {
     }
 
     fn add_silences(&mut self, hub: &Hub, reports: &[Report]) {
-        let mut relays = BTreeMap::new();
-        for &(relay, silence) in reports.iter().flat_map(|it| &it.relays) {
-            relays.entry(relay).and_modify(|least| *least = silence.min(*least)).or_insert(silence);
-        }
-        for (relay, silence) in relays {
-            let (help, relay) = ("Since a relay at this address last called.", relay.to_string());
-            self.add("relay_silence_seconds", help, &[("address", &relay)], silence.as_secs_f64());
-        }
-        for (view, silence) in hub.views.silences() {
-            let (help, view) = ("Since this view server last asked for a frame.", view.to_string());
-            self.add("view_silence_seconds", help, &[("address", &view)], silence.as_secs_f64());
+        for (kind, contacts) in
+            [("relay", hub.relay_contacts(reports)), ("view", hub.view_contacts())]
+        {
+            let heard = contacts.iter().filter(|it| !it.is_silent).count();
+            let help = "The relays' machines, or the view servers, that this server hears.";
+            self.add(&format!("{kind}s_heard"), help, &[], heard as f64);
+            for Contact { address, silence_ms, .. } in contacts {
+                let (name, silence) =
+                    (format!("{kind}_silence_seconds"), f64::from(silence_ms) / 1e3);
+                self.add(
+                    &name,
+                    "Since it last called this server.",
+                    &[("address", &address)],
+                    silence,
+                );
+            }
         }
     }
 
@@ -147,6 +150,9 @@ impl Scrape {
             ("overload_level", "0 while it has no standing queue.", load.level.into()),
             ("led_shards", "Shards that the worker leads.", load.shards.into()),
             ("unsaved_players", "Players that wait to be written to the store.", load.unsaved),
+            ("unread_events", "Events that the backend has not acknowledged.", load.events.unread),
+            ("unread_events_fullest", "The most of those in one shard.", load.events.fullest),
+            ("unread_events_oldest_seconds", "The age of the oldest.", load.events.oldest_s),
         ] {
             self.add(name, help, &[], value.into());
         }

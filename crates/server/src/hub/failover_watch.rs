@@ -116,7 +116,13 @@ fn failed((_, before): News, (condition, round): News) -> Option<bool> {
 }
 
 fn news(servers: &[ServerStatus], leader: Peer) -> News {
-    load_of(servers, leader).map_or((Condition::Down, 0), |(load, round)| (load.condition, round))
+    // A process that has left was drained, though its last report is gone.
+    let has_left = |ServerStatus { member, .. }: &ServerStatus| {
+        member.departures.has_left
+            && (member.id, member.incarnation.0) == (leader.worker.server, leader.incarnation.0 + 1)
+    };
+    let gone = if servers.iter().any(has_left) { Condition::Draining } else { Condition::Down };
+    load_of(servers, leader).map_or((gone, 0), |(load, round)| (load.condition, round))
 }
 
 fn load_of(servers: &[ServerStatus], leader: Peer) -> Option<(&Load, u64)> {

@@ -9,7 +9,6 @@ use surefoot_node::status::{Condition, ServerStatus};
 pub struct Zone {
     /// Without those that have left.
     pub servers: usize,
-    pub left: usize,
     pub up: usize,
     pub shards: usize,
     pub sessions: usize,
@@ -20,7 +19,6 @@ pub fn by_zone(servers: &[ServerStatus]) -> BTreeMap<&str, Zone> {
     for ServerStatus { member, loads, .. } in servers {
         let zone = zones.entry(&member.zone).or_default();
         zone.servers += usize::from(member.is_expected());
-        zone.left += usize::from(member.departures.has_left);
         zone.up += usize::from(loads.iter().any(|it| it.condition != Condition::Down));
         zone.shards += loads.iter().map(|it| usize::from(it.shards)).sum::<usize>();
         zone.sessions += loads.iter().map(|it| it.sessions as usize).sum::<usize>();
@@ -31,9 +29,7 @@ pub fn by_zone(servers: &[ServerStatus]) -> BTreeMap<&str, Zone> {
 /// What `status` says of them.
 pub fn describe(servers: &[ServerStatus]) -> Vec<String> {
     let (zones, mut lines) = (by_zone(servers), Vec::new());
-    for (name, Zone { servers, up, shards, sessions, .. }) in
-        zones.iter().filter(|_| zones.len() > 1)
-    {
+    for (name, Zone { servers, up, shards, sessions }) in zones.iter().filter(|_| zones.len() > 1) {
         lines.push(format!(
             "Zone `{name}`: {up} of {servers} servers are up, and lead {shards} shards with {sessions} sessions."
         ));

@@ -1,5 +1,6 @@
 //! What the threads that are not workers share: who this server is, and how to reach its workers.
 
+mod contacts;
 pub mod deadline;
 pub mod failover_watch;
 pub mod failovers;

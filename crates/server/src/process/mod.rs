@@ -51,6 +51,12 @@ thread_local! {
     static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Frees a large buffer, such as the world's file, and returns its pages to the system at once.
+pub fn give_back(buffer: Vec<u8>) {
+    drop(buffer);
+    mimalloc::collect(true);
+}
+
 /// Has the allocator keep freed pages for a minute. With its default of a second, a steady server faults in a huge
 /// page about once a second, and in a virtual machine each can stop a worker for 6 ms.
 pub fn keep_freed_memory() {

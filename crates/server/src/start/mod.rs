@@ -56,7 +56,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     let world = read_world(staging::world_file(config.world.as_deref()).as_deref())?;
     let game = Loaded::<G>::load_under(supervisor.clone(), config.cluster.world_seed, &world)
         .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
-    drop(world);
+    process::give_back(world);
     process::abort_on_panic();
     process::keep_freed_memory();
     let secrets = Secrets::load(config.secrets.as_deref())?;

@@ -146,6 +146,11 @@ fn facts_and_unacknowledged_events_outlive_a_stop_and_facts_a_restore() {
     let unacknowledged = admin.events(&EventsRequest::default()).unwrap().events.remove(0);
     let crossed_at = unacknowledged.event.as_ref().unwrap()["at"][0].as_i64().unwrap();
     assert!(crossed_at.abs_diff(PLATE[0].into()) <= 3_000);
+    let backlog = |admin: &AdminClient| admin.status().unwrap().event_backlog();
+    wait_until("the status has it", || (1..20).contains(&backlog(&admin).oldest_s));
+    assert!(
+        run(studio.pointed(&mut server()).arg("status"), 0).contains("events wait for the backend")
+    );
     studio.stop();
 
     let admin = studio.serve(server);
@@ -155,6 +160,7 @@ fn facts_and_unacknowledged_events_outlive_a_stop_and_facts_a_restore() {
     let next = EventsRequest { acknowledge: Some(again.cursor), ..EventsRequest::default() };
     assert_eq!(admin.events(&next).unwrap().events, []);
     assert_eq!(admin.events(&EventsRequest::default()).unwrap().events, []);
+    wait_until("the status has none", || backlog(&admin).unread == 0);
 
     let operate = |verb| run(studio.pointed(&mut server()).arg(verb).arg(studio.path("backup")), 0);
     operate("backup");
@@ -457,4 +463,30 @@ fn lose_a_deletion(choose: fn(&mut Studio) -> usize) {
     }
     (0..3).for_each(|id| studio.signal(id, "CONT"));
     wait_until("the store is mended", || clients.iter().all(|it| count(it) == Some(1)));
+}
+
+#[test]
+fn no_server_keeps_the_worlds_file_in_memory() {
+    const FILE_MB: usize = 300;
+    let mut studio = Studio::new();
+    let file = studio.path("rink");
+    std::fs::write(&file, [&b"5000"[..], &vec![b' '; FILE_MB << 20]].concat()).unwrap();
+    studio.serve(|| {
+        let mut command = server();
+        command.env("SUREFOOT__WORLD", &file);
+        command
+    });
+    let read = |path: PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+    let children = String::from_iter(threads.map(|it| read(it.path().join("children"))));
+    let mut servers = 0;
+    for child in children.split_whitespace().map(|it| PathBuf::from("/proc").join(it)) {
+        if read(child.join("environ")).contains(file.to_str().unwrap()) {
+            let status = read(child.join("status"));
+            let kb = status.split_whitespace().skip_while(|it| *it != "RssAnon:").nth(1);
+            assert!(kb.unwrap().parse::<usize>().unwrap() >> 10 < FILE_MB, "{status}");
+            servers += 1;
+        }
+    }
+    assert!(servers >= 3);
 }

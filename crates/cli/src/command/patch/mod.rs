@@ -132,7 +132,10 @@ impl Stage {
     pub fn run<G: Game>(self) -> Result<()> {
         let Stage { releases, world_seed, target } = self;
         let mut config = match releases {
-            Some(_) => Config { releases, world: target.world, ..Config::new(ServerId(0), "") },
+            Some(_) => {
+                let world = target.world.or(std::env::var_os("SUREFOOT__WORLD").map(Into::into));
+                Config { releases, world, ..Config::new(ServerId(0), "") }
+            }
             None => target.config()?,
         };
         config.cluster.world_seed = world_seed.unwrap_or(config.cluster.world_seed);
