@@ -47,7 +47,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Damaged rows](decisions/damaged-rows.md) | How one costs one player, and who may replace it | Current |
 | [Finding a step's events](decisions/finding-events.md) | Why rules must announce each, after five ways of guessing | Current |
 | [Carrying events over](decisions/carrying-events.md) | How unread events outlast their cluster, in a backup or through the store | Current |
-| [Servers in service](decisions/servers-in-service.md) | Why a server and its replacement count as one in the quorum that plays on without etcd | Current |
+| [Servers in service](decisions/servers-in-service.md) | Why a server and its replacement count as one in the quorum that plays on without etcd | Extended by [departures](decisions/departures.md) |
+| [Departures](decisions/departures.md) | How a fleet shrinks and grows under the same IDs, and why a cut is not taken for that | Current |
 | [Long links](decisions/long-links.md) | Why a player 400 ms away lost its first inputs | Current |
 | [The coordinator](decisions/coordinator.md) | etcd, and a file that needs no lock | Partly superseded by [vouching](decisions/vouching.md) |
 | [The disk](decisions/disk-format.md) | A journal of our own, and a library for offline players | Partly superseded by [shared-store](decisions/shared-store.md) |

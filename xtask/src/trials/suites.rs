@@ -43,6 +43,10 @@ const WORLD: [(&str, &str); 9] = [
         "--servers 8 --sessions 10000 --bundled --views 1 --rewinds 10000 --rewind-batch 50",
     ),
 ];
+const SCALING: [(&str, &str); 2] = [
+    ("", "--servers 14 --sessions 2000 --backend doors --facts 1000"),
+    ("+zones", "--servers 14 --zones 3 --followers 3 --sessions 2000 --backend doors --facts 1000"),
+];
 /// The one trial that is played by browsers, and not by a lab.
 pub const FERRY: &str = "ferry";
 
@@ -102,13 +106,7 @@ impl Suite {
                 let loads = WORLD.iter().map(|(variant, flags)| each("world", variant, flags));
                 loads.chain([each(FERRY, "", "")]).collect()
             }
-            Suite::Scaling => {
-                let trial = |(variant, flags)| {
-                    let fleet = format!("--servers 14 {} {flags}", percent(50));
-                    each("night-and-day", variant, &format!("{fleet} --backend doors --facts 1000"))
-                };
-                [("", ""), ("+zones", "--zones 3 --followers 3")].map(trial).into()
-            }
+            Suite::Scaling => SCALING.map(|it| each("night-and-day", it.0, it.1)).into(),
             Suite::FullServer => {
                 vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]
             }
