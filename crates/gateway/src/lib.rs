@@ -63,7 +63,8 @@ impl Gateway {
         let tls = tls::server(credentials.clone());
         let is_trusted = matches!(*credentials, Credentials::Files(_));
         let tcp = Listener::bind(address, is_trusted.then(|| tls.clone()))?;
-        let quic = Endpoint::server(webtransport::config(tcp.local_addr()?, tls));
+        let quic = webtransport::bind(tcp.local_addr()?)
+            .and_then(|socket| Endpoint::server(webtransport::config(socket, tls)));
         let per_address = setup.max_browsers_per_address;
         let connection_slots =
             ConnectionSlots::new(setup.endpoints, setup.max_browsers, per_address)?;

@@ -3,11 +3,12 @@
 //! QUIC promises room for under 1,200 bytes. A whole state is larger, and so is every packet of
 //! a client that has been cut off for a while, so dropping those would lock a player out.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::net::sockopt;
 use surefoot_service::tls::rustls;
 use surefoot_wire::MAX_PACKET_BYTES;
 use tokio::io::AsyncReadExt;
@@ -25,7 +26,20 @@ const BUFFER_BYTES: u32 = 32 << 10;
 /// A packet that its stream has not carried by then is not worth holding others up for.
 const STREAM_WITHIN: Duration = Duration::from_millis(500);
 
-pub(crate) fn config(address: SocketAddr, mut tls: rustls::ServerConfig) -> ServerConfig {
+/// Every browser's packets wait in this one queue. The kernel's default holds a few hundred of them.
+const QUEUE_BYTES: usize = 16 << 20;
+
+/// Without `CAP_NET_ADMIN`, `net.core.rmem_max` and `wmem_max` cap the queues.
+pub(crate) fn bind(address: SocketAddr) -> std::io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    sockopt::set_socket_recv_buffer_size_force(&socket, QUEUE_BYTES)
+        .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, QUEUE_BYTES))?;
+    sockopt::set_socket_send_buffer_size_force(&socket, QUEUE_BYTES)
+        .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, QUEUE_BYTES))?;
+    Ok(socket)
+}
+
+pub(crate) fn config(socket: UdpSocket, mut tls: rustls::ServerConfig) -> ServerConfig {
     tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.into()];
     let mut transport = TransportConfig::default();
     transport
@@ -37,7 +51,7 @@ pub(crate) fn config(address: SocketAddr, mut tls: rustls::ServerConfig) -> Serv
         // QUIC then stays at 1,200 bytes, which every path carries.
         .mtu_discovery_config(None)
         .max_idle_timeout(PATIENCE.try_into().ok());
-    let builder = ServerConfig::builder().with_bind_address(address);
+    let builder = ServerConfig::builder().with_bind_socket(socket);
     builder.with_custom_tls_and_transport(tls, transport).build()
 }
 
@@ -94,4 +108,12 @@ async fn down(browser: &Connection, connection_slot: &ConnectionSlot) -> Result<
         }
     }
     Ok(())
+}
+
+#[test]
+fn the_browsers_port_has_a_longer_queue_than_a_plain_socket() {
+    let address = SocketAddr::from(([127, 0, 0, 1], 0));
+    let [ours, plain] = [bind(address), UdpSocket::bind(address)]
+        .map(|it| sockopt::socket_recv_buffer_size(it.unwrap()).unwrap());
+    assert!(ours > plain, "{ours} against {plain}");
 }
