@@ -95,6 +95,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Trade-offs](decisions/trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather | Partly superseded by [snapshot-interval](decisions/snapshot-interval.md) |
 | [One core or two](decisions/one-core-or-two.md) | A separate core for I/O lost | Current |
 | [Sockets](decisions/sockets.md), [AF_XDP](decisions/xdp.md) | The kernel's share | Current |
+| [AF_XDP on real drivers](decisions/xdp-drivers.md) | Zero-copy, bonds, VLANs and balancers, and how a server knows that its path works | Current |
+| [A review of memif](decisions/memif-review.md) | What a hostile data plane can do | Current |
 | [memif](decisions/memif.md) | Frames through shared memory, behind DPDK, and one full server | Current |
 | [Signals, files and connections](decisions/hosts.md) | One copy of the plumbing for every program: renewals, PID 1, and idle connections | Current |
 | [Memory](decisions/memory.md) | Where a session's bytes go | Partly superseded by [smaller-log](decisions/smaller-log.md) and [shared-store](decisions/shared-store.md) |

@@ -74,7 +74,7 @@ The prototype made ordinary slices of shared memory, and panicked on a bad descr
 | Lives on after its connection has ended | Each connection has new memory |
 
 libFuzzer ran the target `memif` 1,018,459 times in ten minutes, with overflow checks and no sanitizer, and reached 777 edges. It found nothing in the product.
-An earlier run failed once, because the target's own `recvmsg` gave up at libFuzzer's alarm. The author alone has reviewed the `unsafe`.
+An earlier run failed once, because the target's own `recvmsg` gave up at libFuzzer's alarm. A model that wrote none of it has since [reviewed it](memif-review.md).
 
 ## Whether the link works
 

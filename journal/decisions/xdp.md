@@ -79,7 +79,7 @@ followers included, fits in about 1.5.
 ## Smaller decisions, and what went wrong
 
 - **The next hop** is learned from each peer's last frame, and the kernel sends to strangers. That
-  replaces a copy of the routing and neighbour tables with one bounded map.
+  replaces a copy of the routing and neighbour tables with one bounded map. It was [not enough](xdp-drivers.md).
 - **A generator must not learn.** At first it did. A test had a server speak first, through the
   kernel; the frame came in on another worker's queue, the generator answered there, and the pair
   stayed on the slow path. A generator's table is now fixed.

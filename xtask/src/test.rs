@@ -58,7 +58,11 @@ const CHECKS: [(&str, &str); 3] = [
 /// Tests that fail for want of a privilege: nextest's filter, what they need, and a test for it.
 const PRIVILEGED: [(&str, &str, &str); 5] = [
     ("binary_id(xtask::reproductions)", "root", "test $(id -u) = 0"),
-    ("binary_id(surefoot-net::xdp)", "root", "test $(id -u) = 0"),
+    (
+        "package(surefoot-net) & (binary(xdp) | binary(drivers) | test(/^xdp::/))",
+        "root",
+        "test $(id -u) = 0",
+    ),
     ("binary_id(skyreach-bin::lab) & test(/^(xdp|memif)::/)", "root", "test $(id -u) = 0"),
     (
         "binary_id(skyreach-bin::lab) & test(fleet::)",

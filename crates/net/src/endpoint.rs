@@ -35,6 +35,11 @@ pub trait Endpoint: Send {
     /// Hands everything queued to the kernel.
     fn flush(&mut self);
 
+    /// Whether the direct path works, if this endpoint has one. It is cheap to ask.
+    fn link(&self) -> Option<LinkState> {
+        None
+    }
+
     /// Totals since the endpoint was opened. Asks the kernel, so call it seldom.
     fn counters(&self) -> Counters;
 
@@ -67,33 +72,45 @@ pub struct Counters {
     pub strays: u64,
     /// memif only: dropped because the other end described them wrongly. Worker 0 has the count.
     pub bad_descriptors: u64,
-    /// memif only: whether the link works now.
+    /// AF_XDP and memif: whether the direct path works now.
     pub link: Option<LinkState>,
     /// AF_XDP only: received the slow way, through the kernel: fragments, frames with IP options or
     /// a tag, and those that came by another interface.
     pub wrong_queue: u64,
-    /// AF_XDP only: sent the slow way, through the kernel, for want of a known next hop or for size.
+    /// AF_XDP only: sent the slow way, through the kernel, for want of a next hop on its interface, or for size.
     pub sent_through_kernel: u64,
 }
 
-/// Whether a memif link works, from the best to the worst.
+/// Whether the direct path of AF_XDP or memif works, from the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "`describe` says it all")]
 pub enum LinkState {
-    /// Frames pass both ways.
     Up,
-    /// The data plane is connected, but the gateway's answers to ARP do not come through it.
     NoGateway,
-    /// No data plane is connected.
     Unconnected,
+    NotSending,
+    NotReceiving,
+    NoCarrier,
+    Gone,
 }
 
-impl std::fmt::Display for LinkState {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(match self {
+impl LinkState {
+    pub(crate) const ALL: [LinkState; 7] = {
+        use LinkState::*;
+        [Up, NoGateway, Unconnected, NotSending, NotReceiving, NoCarrier, Gone]
+    };
+
+    /// Words for an operator.
+    pub fn describe(self) -> &'static str {
+        match self {
             LinkState::Up => "frames pass both ways",
-            LinkState::NoGateway => "the gateway does not answer ARP",
-            LinkState::Unconnected => "no data plane is connected",
-        })
+            LinkState::NoGateway => "the gateway does not answer ARP through memif",
+            LinkState::Unconnected => "no data plane is connected by memif",
+            LinkState::NotSending => "the driver sends none of AF_XDP's frames",
+            LinkState::NotReceiving => "the driver loses the frames that are redirected to AF_XDP",
+            LinkState::NoCarrier => "AF_XDP's interface is down, or has no carrier",
+            LinkState::Gone => "AF_XDP's interface is gone: restart to attach to a new one",
+        }
     }
 }
 

@@ -287,6 +287,9 @@ fn what_is_missing_is_named() {
 #[test]
 fn a_peer_that_comes_by_another_link_is_not_answered_on_the_failed_one() {
     let testbed = testbed();
+    // The server's route to the hub leaves by the other link, so only this makes it answer directly.
+    let own_address = format!("address add {}/32 dev {PLAYER_INTERFACE}\n", Testbed::server_ip(0));
+    testbed.server(0).configure(&own_address).unwrap();
     let [mut worker, _other] = start_server(&testbed, 0);
     route_over_player_link();
     let client = UdpSocket::bind((HUB_IP, 0)).unwrap();

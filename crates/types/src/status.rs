@@ -248,7 +248,7 @@ pub enum Condition {
     Draining,
     /// Its disk is stalled, full or broken.
     DiskTrouble,
-    /// Most of its players could not reach it. It will try again later.
+    /// Its AF_XDP or memif is down. Or most of its players could not reach it, and it will try again later.
     CutOffFromPlayers,
     /// It hears no other server, or it has lost both the coordinator and two servers.
     CutOffFromPeers,

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
+use surefoot_node::status::Condition;
 use surefoot_server::config::{Io, Memif};
 use surefoot_testbed::MemifLinks;
 
@@ -34,13 +35,21 @@ fn a_server_is_ready_only_while_its_link_is_up_and_says_why_it_is_not() {
         });
         wait_until("the metric agrees", || {
             rig.admin(0).metrics().is_ok_and(|it| {
-                it.series("surefoot_memif_up").count() == 2
-                    && it.sum("surefoot_memif_up", &[]) == workers_up
+                it.series("surefoot_direct_path_up").count() == 2
+                    && it.sum("surefoot_direct_path_up", &[]) == workers_up
             })
         });
     };
     for _ in 0..2 {
-        until_it_says(503, "the memif link is down: no data plane is connected", 0.0);
+        until_it_says(503, "the direct path is down: no data plane is connected by memif", 0.0);
+        wait_until("it has given its shards away", || {
+            rig.admin(1).status().is_ok_and(|it| {
+                let mut leaders = it.shards.iter().map(|it| it.leader);
+                let mut workers = it.servers[0].loads.iter();
+                leaders.all(|it| it.is_some_and(|it| it.server != rig.configs[0].id))
+                    && workers.all(|it| it.condition == Condition::CutOffFromPlayers)
+            })
+        });
         let _data_plane =
             links.listen(0, (SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 1), 1)).unwrap();
         until_it_says(200, "ok", 2.0);

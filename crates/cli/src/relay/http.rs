@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use surefoot_http::{Limits, Listener};
+use surefoot_net::LinkState;
 use surefoot_server::http::Scrape;
 
 use super::pass::{Board, Report};
@@ -42,7 +43,13 @@ async fn healthz(State(boards): State<Boards>) -> Result<&'static str, Trouble> 
 }
 
 async fn readyz(State(boards): State<Boards>) -> Result<&'static str, Trouble> {
-    let is_ready = reports(&boards)?.iter().all(|report| report.is_ready);
+    let reports = reports(&boards)?;
+    if let Some(link) =
+        reports.iter().find_map(|it| it.players.link.filter(|it| *it != LinkState::Up))
+    {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, link.describe()));
+    }
+    let is_ready = reports.iter().all(|report| report.is_ready);
     let why = "no whole map from any server: check --servers and the `relays` secret\n";
     is_ready.then_some("ok\n").ok_or((StatusCode::SERVICE_UNAVAILABLE, why))
 }

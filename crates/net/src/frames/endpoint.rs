@@ -8,12 +8,17 @@ use std::sync::Arc;
 use super::frame::{Frame, Station};
 use super::hops::{Hop, Hops};
 use super::queues::Queues;
+use super::routes::{Routes, Way};
 use super::tray::Tray;
 use crate::inbox::Label;
-use crate::{BATCH, Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, SocketOptions, UdpEndpoint};
+use crate::{
+    BATCH, Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, LinkState, SocketOptions, UdpEndpoint,
+};
 
 struct Interface {
     queues: Arc<Queues>,
+    /// This reader's copy, and its version.
+    routes: (u64, Arc<Routes>),
     /// One for each queue that it may send on.
     outgoing: Vec<Tray>,
     /// Whether the kernel has yet to look at some of the frames that it was given.
@@ -64,7 +69,7 @@ impl FrameEndpoint {
         });
         let interface = |queues: Arc<Queues>| {
             let outgoing = (0..queues.ways_out()).map(|_| Tray::default()).collect();
-            Interface { queues, outgoing, needs_kick: false }
+            Interface { queues, routes: Default::default(), outgoing, needs_kick: false }
         };
         Ok(Self {
             address,
@@ -133,13 +138,17 @@ impl FrameEndpoint {
         };
         let by_gateway = self.interfaces.first().and_then(|it| it.queues.host()?.hop());
         let Some(hop) = by_gateway.or_else(|| self.hops.get(to)) else { return false };
+        let interface = &mut self.interfaces[usize::from(hop.interface)];
+        let next_mac = match interface.routes.1.way_to(*to.ip()) {
+            Way::Via(mac) => mac,
+            Way::Back => hop.next_mac,
+            Way::Kernel => return false,
+        };
         let from = Station {
             mac: hop.our_mac,
             address: SocketAddrV4::new(from.unwrap_or(hop.our_ip), self.address.port()),
         };
-        let headers =
-            Frame { from, to: Station { mac: hop.next_mac, address: to }, payload }.headers();
-        let interface = &mut self.interfaces[usize::from(hop.interface)];
+        let headers = Frame { from, to: Station { mac: next_mac, address: to }, payload }.headers();
         let way = way_by_hash(from.address, to, interface.outgoing.len());
         interface.outgoing[way].push([bytemuck::bytes_of(&headers), payload]);
         self.counters.sent += 1;
@@ -185,7 +194,10 @@ impl Endpoint for FrameEndpoint {
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {
         inbox.clear();
-        self.interfaces.iter().for_each(|it| it.queues.begin_round(self.reader));
+        for Interface { queues, routes, .. } in &mut self.interfaces {
+            queues.begin_round(self.reader);
+            queues.refresh(routes);
+        }
         let (mut count, kernels_turn) = (0, self.lanes.len());
         for _ in 0..=kernels_turn {
             let turn = self.turn;
@@ -233,6 +245,10 @@ impl Endpoint for FrameEndpoint {
             }
         }
         self.kernel.iter_mut().for_each(Endpoint::flush);
+    }
+
+    fn link(&self) -> Option<LinkState> {
+        self.interfaces.iter().filter_map(|it| it.queues.link()).max()
     }
 
     fn counters(&self) -> Counters {

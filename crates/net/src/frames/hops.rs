@@ -1,7 +1,7 @@
-//! The way back to each peer: out of the interface that it came in on, to the device that it came from.
+//! How each peer's last frame came: by which interface, from which device, and to which address of ours.
 //!
-//! This needs no copy of the kernel's routes and neighbours, and follows a router's failover with
-//! the first frame. Forgetting is harmless: the kernel sends to those we do not know.
+//! A reply goes back that way, unless the routes know better. Forgetting is harmless: the kernel sends
+//! to those we do not know.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 

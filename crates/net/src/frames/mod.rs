@@ -6,6 +6,7 @@ mod frame;
 mod hops;
 mod queue;
 mod queues;
+mod routes;
 mod tray;
 
 pub(crate) use arp::Host;
@@ -16,3 +17,4 @@ pub use hops::{Hop, Hops};
 pub(crate) use queue::Queue;
 pub use queues::Queues;
 pub(crate) use queues::Wire;
+pub(crate) use routes::{Routes, Way};

@@ -47,6 +47,15 @@ enum Outlet {
     Unplugged,
 }
 
+/// Counts that show whether an AF_XDP queue's driver does its part. Only their changes matter.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub arrived: u64,
+    /// Replies that were lost because the driver had every frame.
+    pub starved: u64,
+    pub completed: u64,
+}
+
 impl Queue {
     pub fn on_xsk(
         (xsk, inlet, outlet): (Arc<Xsk>, sys::Inlet, sys::Outlet),
@@ -115,6 +124,17 @@ impl Queue {
     /// On memif, only the sender knows of a frame that found no room.
     pub(super) fn receive_drops(&self) -> u64 {
         if let Handle::Xsk(it) = &self.handle { it.receive_drops() } else { 0 }
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        let mut progress = Progress::default();
+        if let Inlet::Xsk(it) = &self.inward.lock().inlet {
+            progress.arrived = it.arrivals();
+        }
+        if let Outlet::Xsk(it) = &*self.outlet.lock() {
+            (progress.starved, progress.completed) = it.progress();
+        }
+        progress
     }
 
     /// Returns how many were lost, and whether it must be called again even with none.

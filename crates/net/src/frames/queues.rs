@@ -8,14 +8,15 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::arp::{Arp, Host};
 use super::frame::destination;
-use super::queue::{Inward, Queue};
+use super::queue::{Inward, Progress, Queue};
+use super::routes::Routes;
 use super::tray::Tray;
 use crate::memif::ring;
 use crate::{BATCH, Counters, LinkState};
@@ -30,6 +31,11 @@ pub struct Queues {
     readers: Vec<Reader>,
     queues: Vec<Queue>,
     strays: AtomicU64,
+    /// A [`LinkState`], or else no thread watches the link.
+    link: AtomicU8,
+    routes: Mutex<Arc<Routes>>,
+    /// It changes with the routes, so that a reader need not take their lock to look.
+    routes_version: AtomicU64,
     /// Dropped after the queues.
     wire: Wire,
 }
@@ -39,7 +45,7 @@ pub(crate) enum Wire {
     /// So many of the first queues are `read`. What lands on the others goes to the kernel.
     Xdp { read: usize, _attachment: Box<dyn Send + Sync> },
     /// No kernel is behind it.
-    Memif { host: Host, state: Mutex<LinkState>, bad_descriptors: Arc<AtomicU64> },
+    Memif { host: Host, bad_descriptors: Arc<AtomicU64> },
 }
 
 /// Aligned so that no two readers share a cache line.
@@ -60,11 +66,22 @@ impl Queues {
         wire: Wire,
     ) -> io::Result<Arc<Queues>> {
         let readers = (0..ports).map(|_| Reader::new()).collect::<io::Result<_>>()?;
-        Ok(Arc::new(Queues { first, rx_frames, readers, queues, strays: 0.into(), wire }))
+        let (link, (strays, routes, routes_version)) = (u8::MAX.into(), Default::default());
+        Ok(Arc::new(Queues {
+            first,
+            rx_frames,
+            readers,
+            queues,
+            strays,
+            link,
+            routes,
+            routes_version,
+            wire,
+        }))
     }
 
     /// How many of the first queues are read.
-    pub(super) fn read(&self) -> usize {
+    pub(crate) fn read(&self) -> usize {
         if let Wire::Xdp { read, .. } = self.wire { read } else { self.queues.len() }
     }
 
@@ -166,6 +183,17 @@ impl Queues {
         counters
     }
 
+    /// Replaces a reader's copy of the routes, with its version, if that is out of date.
+    #[inline]
+    pub(super) fn refresh(&self, copy: &mut (u64, Arc<Routes>)) {
+        let version = self.routes_version.load(SeqCst);
+        if version != copy.0
+            && let Ok(routes) = self.routes.lock()
+        {
+            *copy = (version, routes.clone());
+        }
+    }
+
     /// The reader is about to wait for one of these to become readable.
     pub(super) fn prepare_to_wait(&self, reader: usize) -> impl Iterator<Item = BorrowedFd<'_>> {
         let (queues, me) = (&self.queues[..self.read()], &self.readers[reader]);
@@ -179,18 +207,27 @@ impl Queues {
     }
 }
 
-/// What a memif link's own thread does.
+/// What a link's own thread does.
 impl Queues {
-    /// `None` unless this is a memif link.
+    /// `None` if the link has no such thread, as at a generator's end of AF_XDP.
     pub fn link(&self) -> Option<LinkState> {
-        let Wire::Memif { state, .. } = &self.wire else { return None };
-        state.lock().ok().map(|it| *it)
+        let code = self.link.load(Relaxed);
+        LinkState::ALL.into_iter().find(|it| *it as u8 == code)
     }
 
     pub(crate) fn set_link(&self, to: LinkState) {
-        if let Wire::Memif { state, .. } = &self.wire {
-            _ = state.lock().map(|mut it| *it = to);
+        self.link.store(to as u8, Relaxed);
+    }
+
+    pub(crate) fn set_routes(&self, fresh: Routes) {
+        if let Some(mut routes) = self.routes.lock().ok().filter(|it| ***it != fresh) {
+            *routes = Arc::new(fresh);
+            self.routes_version.fetch_add(1, SeqCst);
         }
+    }
+
+    pub(crate) fn progress(&self, queue: usize) -> Progress {
+        self.queues[queue].progress()
     }
 
     /// Takes a ring each way for each queue.

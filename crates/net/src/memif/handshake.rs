@@ -5,9 +5,9 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
+use super::bell::Bell;
 use super::message::{
     Ack, AddRegion, AddRing, Connect, Connected, Disconnect, Hello, Init, Message, expect, padded,
     send, until_nul,
@@ -87,10 +87,10 @@ impl Connection {
         expect::<Ack>(control)?;
 
         let add = |flags, index, at, inward_bytes| {
-            let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+            let bell = if flags == FROM_CLIENT { Bell::to_ring() } else { Bell::to_hear() }?;
             let ring = Ring::make(&regions, (at, size), inward_bytes, bell);
             let body = AddRing { flags, index, region: 0, at, log2_size, private_bytes: 0 };
-            send(control, body, Some(ring.bell()))?;
+            send(control, body, Some(ring.bell().for_listener()))?;
             expect::<Ack>(control).map(|_| ring)
         };
         let mut rings = Vec::new();
@@ -190,8 +190,7 @@ fn take_rings(control: &OwnedFd, queues: u8) -> io::Result<Vec<(Ring, Ring)>> {
                     ring.log2_size <= MOST_LOG2_SIZE && ring.private_bytes == 0,
                     "a ring is too large",
                 )?;
-                rustix::io::ioctl_fionbio(&bell, true)?;
-                list.push((ring, bell));
+                list.push((ring, Bell::of_client(bell)?));
             }
             _ if message.body::<Connect>().is_some() => break,
             _ => return Err(message.unexpected()),

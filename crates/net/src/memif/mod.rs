@@ -2,6 +2,7 @@
 //!
 //! `docs/memif.md` has the whole picture.
 
+mod bell;
 mod handshake;
 mod link;
 mod message;
@@ -145,9 +146,10 @@ fn unplugged(
     }
     let queues = (0..*queues).map(|_| Queue::for_memif(ports)).collect::<io::Result<_>>()?;
     let count = Arc::<AtomicU64>::default();
-    let wire =
-        Wire::Memif { host, state: LinkState::Unconnected.into(), bad_descriptors: count.clone() };
-    Ok((Queues::new((first, ports), queues, 1 << LOG2_RING_SIZE, wire)?, count))
+    let wire = Wire::Memif { host, bad_descriptors: count.clone() };
+    let queues = Queues::new((first, ports), queues, 1 << LOG2_RING_SIZE, wire)?;
+    queues.set_link(LinkState::Unconnected);
+    Ok((queues, count))
 }
 
 fn address_of(path: &Path) -> io::Result<SocketAddrUnix> {

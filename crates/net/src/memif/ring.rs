@@ -7,13 +7,14 @@
 //! The other end can change any of this at any moment. So each descriptor is read once, and a frame is
 //! copied out before anybody looks at it.
 
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU16, AtomicU64, fence};
 
 use surefoot_game::prefetch_start;
 
+use super::bell::Bell;
 use crate::frames::for_each_word;
 use crate::sys::shared::{SharedMemory, prefetch_to_write};
 
@@ -58,7 +59,7 @@ pub(super) struct Ring {
     size: u16,
     /// `None` at the listener.
     own: Option<Buffers>,
-    bell: OwnedFd,
+    bell: Bell,
 }
 
 /// A ring's parts, looked up once for a batch.
@@ -84,7 +85,7 @@ impl Ring {
         regions: &Arc<[SharedMemory]>,
         (at, size): (u32, u16),
         inward_bytes: Option<u32>,
-        bell: OwnedFd,
+        bell: Bell,
     ) -> Ring {
         let first = at + HEADER_BYTES + u32::from(size) * DESCRIPTOR_BYTES;
         let own = Buffers { first, each: inward_bytes.unwrap_or(SMALL_BYTES) };
@@ -100,7 +101,7 @@ impl Ring {
         regions: &Arc<[SharedMemory]>,
         (region, at): (u16, u32),
         size: u16,
-        bell: OwnedFd,
+        bell: Bell,
     ) -> Option<Ring> {
         let words =
             words_at(regions, region, at, HEADER_BYTES + u32::from(size) * DESCRIPTOR_BYTES)?;
@@ -109,8 +110,8 @@ impl Ring {
         has_cookie.then_some(Ring { regions, region, at, size, own: None, bell })
     }
 
-    pub fn bell(&self) -> BorrowedFd<'_> {
-        self.bell.as_fd()
+    pub fn bell(&self) -> &Bell {
+        &self.bell
     }
 
     #[inline(always)]
@@ -220,13 +221,16 @@ impl Inlet {
     }
 
     pub(crate) fn bell(&self) -> BorrowedFd<'_> {
-        self.ring.bell()
+        self.ring.bell.as_fd()
     }
 
     /// Asks for the bell at each frame, until that reader is awake. Returns whether one is waiting already.
     pub(crate) fn prepare_to_wait(&mut self, reader: usize) -> bool {
         if !self.sleepers.contains(&reader) {
             self.sleepers.push(reader);
+        }
+        if self.ring.own.is_none() {
+            self.ring.bell.silence();
         }
         let view = self.ring.view();
         view.flags.store(0, SeqCst);
@@ -383,7 +387,7 @@ impl Outlet {
         // Either this sees that the reader wants the bell, or the reader sees the frames before it waits.
         fence(SeqCst);
         if view.flags.load(Relaxed) & NO_BELL == 0 {
-            _ = rustix::io::write(&self.ring.bell, &1u64.to_ne_bytes());
+            self.ring.bell.ring();
         }
         lost
     }

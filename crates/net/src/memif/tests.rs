@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::io::ioctl_fionbio;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 
-use super::handshake::make_memory;
+use super::bell::Bell;
+use super::handshake::{Connection, Identity, Layout, make_memory};
 use super::ring::{Inlet, Outlet, Ring};
 use crate::sys::shared::SharedMemory;
 
@@ -25,8 +27,8 @@ struct Pair {
     bad: Arc<AtomicU64>,
 }
 
-fn bell() -> OwnedFd {
-    eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap()
+fn bell() -> Bell {
+    Bell::to_hear().unwrap()
 }
 
 impl Pair {
@@ -131,6 +133,45 @@ fn memory_that_changes_at_every_moment_causes_no_panic() {
             outcome.unwrap();
         });
     }
+}
+
+#[test]
+fn a_listener_cannot_make_the_bell_block_and_still_hears_it_after_many_rings() {
+    let [near, far] = <[_; 2]>::from(
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).unwrap(),
+    );
+    let (identity, bad) = (Identity { id: 0, secret: String::new(), queues: 1 }, Arc::default());
+    let layout = Layout { log2_size: 3, buffer_bytes: BUFFER_BYTES };
+    let (mut client, mut listener) = std::thread::scope(|scope| {
+        let listener = scope.spawn(|| Connection::accept(&far, &identity, &bad).unwrap());
+        (Connection::offer(&near, &identity, layout, &bad).unwrap(), listener.join().unwrap())
+    });
+    let ((_, mut outlet), (mut inlet, _)) = (client.rings.remove(0), listener.rings.remove(0));
+    for _ in 0..20_000 {
+        assert!(!inlet.prepare_to_wait(0));
+        outlet.send([&b"frame"[..]].into_iter());
+        assert_eq!(inlet.receive(1, |_| {}), 1);
+    }
+    assert_eq!(rustix::io::read(inlet.bell(), &mut [0; 64]), Ok(8));
+
+    ioctl_fionbio(inlet.bell(), false).unwrap();
+    _ = rustix::io::write(inlet.bell(), &(u64::MAX - 1).to_ne_bytes());
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        (0..20_000).for_each(|_| _ = outlet.send([&b"frame"[..]].into_iter()));
+        done.send(())
+    });
+    outcome.recv_timeout(std::time::Duration::from_secs(20)).expect("the sender is not blocked");
+}
+
+#[test]
+fn huge_pages_are_not_mapped() {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING | MemfdFlags::HUGETLB;
+    let file = memfd_create("test", flags).unwrap();
+    ftruncate(&file, 2 << 20).unwrap();
+    fcntl_add_seals(&file, SealFlags::SHRINK).unwrap();
+    let refusal = SharedMemory::map(file.as_fd(), 2 << 20).err().unwrap();
+    assert!(refusal.to_string().contains("huge pages"), "{refusal}");
 }
 
 #[test]

@@ -1,11 +1,12 @@
-//! The four `bpf` commands that put a redirect program on an interface.
+//! The five `bpf` commands that put a redirect program on an interface.
 //!
 //! Each attribute is an array of 32-bit words in the order of the kernel's `union bpf_attr`.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 const MAP_CREATE: i32 = 0;
+const MAP_LOOKUP_ELEM: i32 = 1;
 const MAP_UPDATE_ELEM: i32 = 2;
 const PROG_LOAD: i32 = 5;
 const LINK_CREATE: i32 = 28;
@@ -24,6 +25,33 @@ pub(crate) fn insert_socket(map: BorrowedFd, slot: u32, socket: BorrowedFd) -> i
     // SAFETY: the kernel only reads the key and the value, which outlive the call.
     unsafe { bpf(MAP_UPDATE_ELEM, &[map.as_raw_fd() as u32, 0, key0, key1, value0, value1]) }?;
     Ok(())
+}
+
+/// A table of counts, indexed by a `u32` below `slots`.
+pub(crate) struct Counts(OwnedFd);
+
+impl Counts {
+    /// Each is the first word of so many, so that no two cores write to one cache line.
+    const WORDS: usize = 8;
+
+    pub fn create(slots: u32) -> io::Result<Counts> {
+        const MAP_TYPE_ARRAY: u32 = 2;
+        // SAFETY: no pointers: the type, the key and value sizes, and the number of slots.
+        unsafe { create(MAP_CREATE, &[MAP_TYPE_ARRAY, 4, 8 * Self::WORDS as u32, slots]) }
+            .map(Counts)
+    }
+
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
+    pub fn get(&self, slot: u32) -> io::Result<u64> {
+        let (map, mut value) = (self.0.as_raw_fd() as u32, [0u64; Self::WORDS]);
+        let ([key0, key1], [value0, value1]) = (pointer(&raw const slot), pointer(&raw mut value));
+        // SAFETY: the kernel reads the key, and writes one value of the size that this map was made with.
+        unsafe { bpf(MAP_LOOKUP_ELEM, &[map, 0, key0, key1, value0, value1]) }?;
+        Ok(value[0])
+    }
 }
 
 /// Has the kernel verify and compile an XDP program.

@@ -8,7 +8,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 
-use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
+use rustix::fs::{SealFlags, fcntl_get_seals, fstat, fstatfs};
 
 use super::ring::Mapping;
 
@@ -23,6 +23,10 @@ impl SharedMemory {
     pub fn map(file: BorrowedFd, len: u32) -> io::Result<SharedMemory> {
         if !fcntl_get_seals(file).is_ok_and(|seals| seals.contains(SealFlags::SHRINK)) {
             return Err(io::Error::other("a region is not sealed against shrinking"));
+        }
+        // No seal stops the peer from punching a hole, and there may be no huge page left to fill it.
+        if fstatfs(file)?.f_type != libc::TMPFS_MAGIC {
+            return Err(io::Error::other("a region is made of huge pages"));
         }
         if fstat(file)?.st_size < len.into() {
             return Err(io::Error::other("a region is shorter than it is said to be"));

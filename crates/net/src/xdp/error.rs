@@ -13,8 +13,16 @@ pub enum XdpError {
          CAP_PERFMON and CAP_IPC_LOCK"
     )]
     NotPermitted(&'static str),
-    #[error("this kernel has no AF_XDP: it needs Linux 5.9 or later, with CONFIG_XDP_SOCKETS")]
-    NoKernelSupport,
+    #[error(
+        "cannot {0}: a sandbox forbids the family AF_XDP or AF_NETLINK, as systemd's \
+         RestrictAddressFamilies does, or this is not Linux 5.9 or later with CONFIG_XDP_SOCKETS"
+    )]
+    NoKernelSupport(&'static str),
+    #[error(
+        "{interface} gets its frames from its members ({members}), as a bond does, so AF_XDP would \
+         get none: name the member that players' frames arrive on, or use sockets"
+    )]
+    HasMembers { interface: String, members: String },
     #[error(
         "the driver of {interface} will not run XDP ({cause}): it may lack native support, or need \
          an MTU of 1500, LRO off or fewer queues; `dmesg` may say which. Sockets work anywhere"
@@ -41,7 +49,7 @@ impl XdpError {
     pub(crate) fn at(step: &'static str) -> impl Fn(io::Error) -> Self {
         move |cause| match cause.raw_os_error() {
             Some(libc::EPERM | libc::EACCES) => Self::NotPermitted(step),
-            Some(libc::EAFNOSUPPORT | libc::ENOSYS) => Self::NoKernelSupport,
+            Some(libc::EAFNOSUPPORT | libc::ENOSYS) => Self::NoKernelSupport(step),
             Some(libc::ENOBUFS) => Self::MemoryLimit,
             _ => Self::Other { step, cause },
         }

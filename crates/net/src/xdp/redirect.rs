@@ -1,6 +1,7 @@
 //! The program that runs in the driver, and the table of sockets that it redirects to.
 //!
-//! The table has a slot for every queue. An empty slot means "pass".
+//! The table has a slot for every queue. An empty slot means "pass". The program also counts what it
+//! redirects on each queue.
 
 use std::io;
 use std::net::{SocketAddrV4, UdpSocket};
@@ -12,17 +13,24 @@ use rustix::net::netdevice::name_to_index;
 use xdp::nic::NicIndex;
 
 use super::XdpError;
-use crate::sys::{Inlet, Outlet, Xsk, bpf};
+use crate::sys::bpf::{self, Counts};
+use crate::sys::{self, Inlet, Mode, Outlet, Xsk};
 
 /// The kernel frees a dead process's queues in the background, so a restart may have to wait.
 const BUSY_PATIENCE: Duration = Duration::from_secs(2);
+/// For a driver that does not say. Few cards' rings can be made larger.
+const MOST_DESCRIPTORS: u32 = 8192;
 
 /// The redirect program, attached to one interface for as long as this lives.
 pub(super) struct Redirect {
     interface: String,
-    index: u32,
+    pub index: u32,
     queues: u32,
-    sockets: OwnedFd,
+    mode: Mode,
+    /// Why the driver refused zero-copy, if it has.
+    pub copy_cause: Option<io::Error>,
+    pub redirected: Arc<Counts>,
+    pub sockets: OwnedFd,
     _link: OwnedFd,
 }
 
@@ -40,7 +48,8 @@ impl Redirect {
             count_queues(NicIndex::new(index)).map_err(XdpError::at("count the queues"))?;
 
         let sockets = bpf::create_socket_map(queues).map_err(XdpError::at("create a BPF map"))?;
-        let program = assemble(first, ports, &sockets)
+        let redirected = Counts::create(queues).map_err(XdpError::at("create a BPF map"))?;
+        let program = assemble(first, ports, &sockets, &redirected)
             .and_then(|code| bpf::load_xdp_program(&code))
             .map_err(XdpError::at("load a BPF program"))?;
         let link = retry_while_busy(|| bpf::attach_xdp_program(program.as_fd(), index)).map_err(
@@ -50,21 +59,40 @@ impl Redirect {
                 _ => XdpError::DriverRefused { interface: interface.into(), cause },
             },
         )?;
-        Ok(Self { interface: interface.into(), index, queues, sockets, _link: link })
+        let descriptors =
+            sys::receive_descriptors(probe.as_fd(), interface).ok().filter(|it| *it > 0);
+        let mode = Mode::ZeroCopy { descriptors: descriptors.unwrap_or(MOST_DESCRIPTORS) };
+        let (interface, redirected) = (interface.into(), redirected.into());
+        Ok(Self {
+            interface,
+            index,
+            queues,
+            mode,
+            copy_cause: None,
+            redirected,
+            sockets,
+            _link: link,
+        })
     }
 
     pub fn queues(&self) -> u32 {
         self.queues
     }
 
-    /// Opens the one socket that `queue` can have.
+    /// Opens the one socket that `queue` can have, in zero-copy mode unless the driver has refused that.
     pub fn open(
-        &self,
+        &mut self,
         queue: u32,
-        rx_frames: u32,
-        tx_frames: u32,
+        frames: (u32, u32),
     ) -> Result<(Arc<Xsk>, Inlet, Outlet), XdpError> {
-        let bound = retry_while_busy(|| Xsk::bind((self.index, queue), rx_frames, tx_frames));
+        let bind = |mode| retry_while_busy(|| Xsk::bind((self.index, queue), mode, frames));
+        let bound = match (bind(self.mode), self.mode) {
+            (Err(cause), Mode::ZeroCopy { .. }) => {
+                (self.mode, self.copy_cause) = (Mode::Copy, Some(cause));
+                bind(Mode::Copy)
+            }
+            (bound, _) => bound,
+        };
         bound.map_err(|cause| match cause.raw_os_error() {
             Some(libc::EBUSY) => XdpError::QueueBusy { interface: self.interface.clone(), queue },
             _ => XdpError::at("open an AF_XDP socket")(cause),
@@ -100,11 +128,17 @@ fn retry_while_busy<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// Builds the program from source, so that nobody needs a BPF compiler.
-fn assemble(first: SocketAddrV4, ports: u16, sockets: &OwnedFd) -> io::Result<Vec<u8>> {
+fn assemble(
+    first: SocketAddrV4,
+    ports: u16,
+    sockets: &OwnedFd,
+    counts: &Counts,
+) -> io::Result<Vec<u8>> {
     const LOAD_WIDE: u8 = 0x18;
     const SOURCE_IS_MAP: u8 = 0x10;
     let (address, first_port, map) =
         (first.ip().to_bits() as i32, first.port(), sockets.as_raw_fd());
+    let counts = counts.descriptor().as_raw_fd();
     let address_mask = if first.ip().is_unspecified() { 0 } else { -1 };
     let source = format!(
         "
@@ -121,7 +155,11 @@ fn assemble(first: SocketAddrV4, ports: u16, sockets: &OwnedFd) -> io::Result<Ve
         jeq32 r4, {address}, +1 | exit                          ; to our address
         ldxh r4, [r2+36] | be16 r4 | sub r4, {first_port}
         jlt r4, {ports}, +1 | exit                              ; and one of our ports
-        ldxw r2, [r1+16]                                        ; the slot is the queue
+        ldxw r6, [r1+16]                                        ; each table's slot is the queue
+        mov r2, r10 | add r2, -4 | stxw [r2+0], r6
+        lddw r1, {counts} | call 1 | jeq r0, 0, +3              ; bpf_map_lookup_elem
+        ldxdw r4, [r0+0] | add r4, 1 | stxdw [r0+0], r4         ; one core at a time serves a queue
+        mov r2, r6
         lddw r1, {map} | mov r3, 2 | call 51 | exit             ; bpf_redirect_map, or else pass
         "
     );

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::Game;
+use surefoot_game::{Game, Time};
 use surefoot_wire::Slot;
 
 use super::shards::Shards;
@@ -33,6 +33,10 @@ pub(crate) struct Control {
 impl Control {
     pub fn drain(&mut self) {
         self.fitness.draining = true;
+    }
+
+    pub fn set_direct_path(&mut self, now: Time, is_up: bool) {
+        self.fitness.deaf_since = (!is_up).then(|| self.fitness.deaf_since.unwrap_or(now));
     }
 
     /// Ends the controller's interval if that is due, and acts on how this worker is.

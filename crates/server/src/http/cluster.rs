@@ -46,7 +46,7 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
     if let Some(link) =
         reports.iter().find_map(|it| it.players.link.filter(|it| *it != LinkState::Up))
     {
-        return Err(Refusal::unavailable(format!("the memif link is down: {link}")));
+        return Err(Refusal::unavailable(format!("the direct path is down: {}", link.describe())));
     }
     let draining = hub.draining.load(Relaxed).then_some(Condition::Draining);
     let mut conditions = reports.iter().map(|report| report.load.condition).chain(draining);

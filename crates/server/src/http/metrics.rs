@@ -191,14 +191,9 @@ impl Scrape {
         }
         if let Some(state) = counted.link {
             let help = "Frames of another protocol, or for another address or port.";
-            self.add("memif_stray_frames_total", help, &[], counted.strays as f64);
+            self.add("direct_path_strays_total", help, &[], counted.strays as f64);
             let is_up = state == surefoot_net::LinkState::Up;
-            self.add(
-                "memif_up",
-                "Whether frames pass the memif link both ways.",
-                &[],
-                is_up.into(),
-            );
+            self.add("direct_path_up", "Whether AF_XDP or memif works.", &[], is_up.into());
         }
     }
 

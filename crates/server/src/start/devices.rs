@@ -117,7 +117,11 @@ pub fn bind_each(
         return (0..count).map(|index| bind(listen.nth(index), options)).collect();
     };
     let SocketAddr::V4(first) = listen.bind else { bail!("AF_XDP needs an IPv4 address") };
-    let interface = XdpInterface::attach(name, first, count.into(), options)?;
+    let log = |news: Result<&str, &str>| match news {
+        Ok(news) => tracing::info!("{news}"),
+        Err(news) => tracing::warn!("{news}"),
+    };
+    let interface = XdpInterface::attach_and_tell(name, (first, count.into()), options, log)?;
     let open = |index: u8| {
         let mut endpoint = interface.endpoint(index.into())?;
         endpoint.serve_at(&listen.all_advertised())?;
