@@ -85,6 +85,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Figures](decisions/figures.md) | A source repeats its whole list, so nothing needs recovering. Also fewer views | Current |
 | [Events](decisions/events.md) | They leave the state for a queue of the shard's. [A plan](decisions/world-plan.md) for rewind and figures followed | Current |
 | [Work that can wait](decisions/pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time | Partly superseded by [heirs](decisions/heirs.md) |
+| [How long a loop naps](decisions/naps.md) | Idle time is spent on latency, and given up as load, rivals or the network demand | Current |
+| [The queue after a stall](decisions/triage.md) | It is served player by player, beginning with the inputs that can still be on time | Current |
 | [Around an input](decisions/passes.md) | The order of a pass, an heir's spare time, and what shards, followers and datagrams cost each pass | Partly superseded by [heirs](decisions/heirs.md) |
 | [Twice the players on a core](decisions/twice-the-players.md) | Each idea with its number, and each path's time by stage against its roofline | Current |
 | [What a kill costs its heirs](decisions/heirs.md) | The pace of a takeover's replay, and how many heirs a server has | Current |

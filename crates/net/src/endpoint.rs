@@ -27,8 +27,8 @@ pub trait Endpoint: Send {
     /// for its sender. Call it only if that datagram proves who sent it.
     fn answer_from(&mut self, from: IpAddr, peer: SocketAddr);
 
-    /// Fills in [`Datagram::arrived`](crate::Datagram::arrived) from now on, if it can. Only a socket can.
-    fn report_arrivals(&self) -> std::io::Result<()> {
+    /// Fills in [`Datagram::arrived`](crate::Datagram::arrived) from now on, or no longer. Only a socket can.
+    fn report_arrivals(&self, _is_on: bool) -> std::io::Result<()> {
         Ok(())
     }
 

@@ -48,7 +48,7 @@ fn a_datagram_says_when_it_arrived_and_not_when_it_was_read() {
     const WAIT: Duration = Duration::from_millis(50);
     // IPv6's destination and a run's length leave the least room for the stamp.
     let (mut sender, mut receiver) = (bind("127.0.0.1:0", in_runs()), bind("[::]:0", in_runs()));
-    receiver.report_arrivals().unwrap();
+    receiver.report_arrivals(true).unwrap();
     let to = SocketAddr::from(([127, 0, 0, 1], receiver.local_addr().port()));
     // The kernel begins to stamp a moment after the first socket has asked.
     thread::sleep(10 * WAIT);

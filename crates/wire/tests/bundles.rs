@@ -13,6 +13,7 @@ use surefoot_wire::bundle::{
 };
 use surefoot_wire::{Entropy, Keyring, MAX_PACKET_BYTES, Secret};
 
+const WAITING: Shape = Shape { bytes: 1_412, wait_us: 1_000 };
 const TO: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7000);
 
 type Parcel = (u32, Vec<u8>);
@@ -130,7 +131,7 @@ fn a_packet_costs_four_bytes() {
 
 #[test]
 fn a_lane_sends_at_most_once_in_each_wait_and_sparse_traffic_at_once() {
-    let (mut bundler, mut sent_at_us) = (bundler(Shape::default()), Vec::new());
+    let (mut bundler, mut sent_at_us) = (bundler(WAITING), Vec::new());
     for now_us in (0..10_000).step_by(100) {
         let mut send = |_, _: &[u8]| sent_at_us.push(now_us);
         if now_us < 2_500 || now_us == 7_700 {
@@ -143,7 +144,7 @@ fn a_lane_sends_at_most_once_in_each_wait_and_sparse_traffic_at_once() {
 
 #[test]
 fn a_packet_is_held_until_its_bundle_is_full_or_due() {
-    let (mut bundler, send) = (bundler(Shape::default()), &mut |_, _: &[u8]| {});
+    let (mut bundler, send) = (bundler(WAITING), &mut |_, _: &[u8]| {});
     let packets = [vec![1; 1_000], vec![2; 1_000], vec![3; 30]];
     packets.iter().for_each(|it| _ = bundler.push(TO, ConnectionId::new(1), it, send));
     assert_eq!(packets.each_ref().map(|it| bundler.holds(TO, it)), [false, true, true]);

@@ -114,7 +114,8 @@ impl<G: Playtest> Rig<G> {
         let mut crowd = Crowd::new(self.game.clone(), setup, &self.servers[0].worker.status());
         crowd.reuse_predictions();
         crowd.allow_lean(self.lean);
-        let (seeds, shape) = (vec![ports(0).players], Shape::for_mtu(self.plan.mtu));
+        let (seeds, shape) =
+            (vec![ports(0).players], Shape { wait_us: 1_000, ..Shape::for_mtu(self.plan.mtu) });
         let setup =
             surefoot_relay::Setup { seeds, keys: relay_keys(), shape, limits: Limits::default() };
         self.players = Some((crowd, Relay::new(Time(0), setup, [9; 32])));

@@ -84,6 +84,8 @@ impl Trials {
         arguments.extend(["--report".into(), report.clone().into()]);
         // The servers would refuse what they take to be too many, and hide what they can really carry.
         arguments.extend(options.cluster.admit.is_none().then(|| "--admit=everyone".into()));
+        let is_untold = options.lab.is_none() && !options.cluster.no_trace;
+        arguments.extend(is_untold.then(|| "--no-trace".into()));
         arguments.extend(options_for_trial(std::env::args_os()));
         let lab = options.lab.clone().map_or_else(std::env::current_exe, Ok)?;
         Ok(Trials { lab, arguments, report, printed: file("printed"), _scratch: scratch })

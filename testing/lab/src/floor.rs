@@ -64,7 +64,9 @@ fn as_bundles(plan: Plan, route: &Route, lanes: usize) -> Result<Plan> {
     let (shape, empty_bytes) = (route.shape()?, OVERHEAD_BYTES - LABEL_BYTES);
     let packet_bytes = plan.request_bytes.max(plan.reply_bytes) + LABEL_BYTES;
     let per_s = plan.sessions as usize * plan.send_hz as usize;
-    let gathered = per_s * usize::from(shape.wait_us) / 1_000_000 / lanes;
+    // Without a wait, a loaded relay's passes come about a millisecond apart.
+    let period_us = if shape.wait_us == 0 { 1_000 } else { usize::from(shape.wait_us) };
+    let gathered = per_s * period_us / 1_000_000 / lanes;
     let packets = gathered.min((usize::from(shape.bytes) - empty_bytes) / packet_bytes).max(1);
     Ok(Plan {
         sessions: plan.sessions.div_ceil(packets as u32),

@@ -75,6 +75,8 @@ fn collect(
 ) -> Collected {
     let (mut traces, mut time, mut totals) = (BTreeMap::new(), WorkerTime::default(), None);
     let (mut due, mut answered, end) = (timed.start, timed.start, timed.end + LINGER);
+    // The first request switches on the server's stamps.
+    admin.trace(TraceQuery { last_ms: 0, one_in }).ok();
     while wait(due) {
         let asked = Instant::now();
         let last_ms = (asked - answered + OVERLAP).as_millis() as u32;

@@ -20,7 +20,7 @@ const MOMENTS_OF_PATCH: [&str; 5] = ["checking", "closing", "switching", "starti
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
     ("kill", "whole-states", "--full-states"),
-    ("kill", "gather-50", "--set gather_us=50"),
+    ("kill", "gather-500", "--set gather_us=500"),
     ("kill", "gather-1000", "--set gather_us=1000"),
     ("kill", "gather-2000", "--set gather_us=2000"),
     ("kill", "one-follower", "--followers 1"),

@@ -67,7 +67,7 @@ pub struct Relay {
     /// The largest bundle, each way [default: what fits --mtu, up to 16000]
     #[arg(long, value_name = "BYTES")]
     bundle_bytes: Option<u16>,
-    /// How long a bundle may wait to fill, each way
+    /// How long a bundle may wait to fill, each way. With 0 it leaves at the end of a pass
     #[arg(long, value_name = "US", default_value_t = Shape::default().wait_us)]
     bundle_wait_us: u16,
     /// The most players of one thread
@@ -161,7 +161,7 @@ impl Relay {
     }
 
     fn spawn(&self, index: u8, players: Box<dyn Endpoint>, setup: Setup) -> Result<Arc<Board>> {
-        let gather = Duration::from_micros(setup.shape.wait_us.into()) / 2;
+        let fixed_nap = Duration::from_micros(setup.shape.wait_us.into()) / 2;
         let relay_io = RelayIo::open(Time(0), self.source, setup, random())?;
         let board = Arc::new(Board::default());
         let work = Loop::new(players, relay_io, board.clone());
@@ -170,7 +170,7 @@ impl Relay {
             if let Some(Err(error)) = core.map(|core| pin_to_cores(&[core])) {
                 tracing::warn!(core, "cannot pin the relay: {error}");
             }
-            work.run(gather)
+            work.run(fixed_nap)
         })?;
         Ok(board)
     }

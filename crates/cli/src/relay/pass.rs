@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use surefoot_game::Time;
+use surefoot_net::pacer::Pacer;
 use surefoot_net::{BATCH, Endpoint, Inbox, thread, wait_readable};
 use surefoot_relay::counters::Counters;
 use surefoot_relay::{RelayIo, StandingQueue};
@@ -51,11 +52,12 @@ impl Loop {
         Loop { players, inbox: Inbox::default(), queue, relay_io, board }
     }
 
-    /// Sleeps for up to `gather` whenever it has caught up, so that packets come in batches.
-    pub fn run(mut self, gather: Duration) -> ! {
+    /// Naps whenever it has caught up, so that packets come in batches. For `fixed_nap`, see [`Pacer::new`].
+    pub fn run(mut self, fixed_nap: Duration) -> ! {
         let origin = Instant::now();
         let clock = || Time::from(origin.elapsed());
         let mut visit_at = Time(0);
+        let mut pacer = Pacer::new(clock(), thread::cpu_time(), fixed_nap);
         loop {
             let now = clock();
             let (received, is_behind) = self.pass(now);
@@ -64,11 +66,16 @@ impl Loop {
                 self.visit_board(now);
             }
             let slack = self.relay_io.relay.next_deadline() - clock();
+            let mut slept = Duration::ZERO;
             if received == 0 {
-                wait_readable(&[&*self.players, &self.relay_io.servers], slack);
+                slept = slack;
+                wait_readable(&[&*self.players, &self.relay_io.servers], slept);
             } else if !is_behind {
-                thread::sleep(gather.min(slack));
+                pacer.set_round_trip(self.relay_io.relay.round_trip());
+                slept = pacer.choose_nap(clock() - now).min(slack);
+                thread::sleep(slept);
             }
+            pacer.note_turn(clock(), thread::cpu_time(), slept);
         }
     }
 

@@ -78,6 +78,14 @@ impl<G: Game> Worker<G> {
         self.shards.maybe_mine().filter(|it| it.is_leader()).map(|it| it.core.id).collect()
     }
 
+    /// The quickest round trip to a peer, unless the worker has no CPU and bytes to spend on latency.
+    /// One that is nearly full has none, so that admission measures only what its players need.
+    pub fn round_trip_if_at_ease(&self) -> Option<Duration> {
+        let Context { vitals, io, env, .. } = &self.cx;
+        let has_room = vitals.load.sessions <= vitals.load.session_limit / 4 * 3;
+        (vitals.reactions.is_calm && has_room).then(|| io.links.least_round_trip(env.now, PAUSE))
+    }
+
     /// Whether every shard is dormant, so that no player depends on its timers.
     pub fn is_dormant(&self) -> bool {
         self.shards.awake().next().is_none()

@@ -75,18 +75,32 @@ impl PlayersPort {
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
         out: &mut Outbox,
     ) {
-        let mut datagrams = datagrams.into_iter().peekable();
-        if datagrams.peek().is_some() {
-            worker.note_reached(now);
-        }
         let mut batch = Vec::with_capacity(BATCH_PACKETS);
-        let mut add = |worker: &mut Worker<G>, from, bytes| {
+        self.unpack(worker, now, datagrams, |worker, packet| {
             if batch.len() == BATCH_PACKETS {
                 worker.handle_players(now, &mut batch, out);
                 batch.clear();
             }
-            batch.push(PlayerPacket { from, bytes });
-        };
+            batch.push(packet);
+        });
+        worker.handle_players(now, &mut batch, out);
+    }
+
+    /// The same, for a caller that will `take` the packets to the worker itself.
+    #[inline]
+    pub fn unpack<'a, G: Game>(
+        &mut self,
+        worker: &mut Worker<G>,
+        now: Time,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
+        mut take: impl FnMut(&mut Worker<G>, PlayerPacket<'a>),
+    ) {
+        let mut datagrams = datagrams.into_iter().peekable();
+        if datagrams.peek().is_some() {
+            worker.note_reached(now);
+        }
+        let mut add =
+            |worker: &mut Worker<G>, from, bytes| take(worker, PlayerPacket { from, bytes });
         for (socket, datagram) in datagrams {
             let taken = match Kind::of(datagram) {
                 Ok(Kind::BundleUp) => self.open(now, socket, datagram).and_then(|contents| {
@@ -114,7 +128,6 @@ impl PlayersPort {
             };
             taken.unwrap_or_else(|why| worker.count_drops(why, 1));
         }
-        worker.handle_players(now, &mut batch, out);
     }
 
     /// Gives `worker` one datagram, and says whether that proves its sender to be at `from`. What it

@@ -56,7 +56,6 @@ pub fn open(
     };
     let peers = (0..config.workers).map(|index| bind(config.peers.nth(index), options));
     let peers = peers.collect::<Result<Vec<_>>>()?;
-    players.iter().chain(&peers).try_for_each(|it| it.report_arrivals())?;
     let all = players.into_iter().zip(peers).zip(open_disks(config, cluster)?);
     Ok(all
         .map(|((players, peers), (disk, held))| {

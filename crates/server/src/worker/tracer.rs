@@ -6,11 +6,12 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use surefoot_game::{Game, Time};
-use surefoot_net::Datagram;
+use surefoot_net::Endpoint;
 use surefoot_net::thread::BootInstant;
 use surefoot_node::outbox::{Datagrams, PlayerAddress};
 use surefoot_node::players_port::PlayersPort;
@@ -26,15 +27,23 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 /// Six seconds' worth, on a worker with 13,000 players.
 const MOST_KEPT: usize = 8_192;
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// The kernel's stamps make a direct player's input 2% dearer, so they end this long after the last read.
+const STAMPED_FOR: Duration = Duration::from_secs(120);
 
-/// A worker's latest traces, each with when it ended. Oldest first.
+/// A worker's latest traces.
 #[derive(Default)]
-pub struct Traces(Mutex<VecDeque<(BootInstant, TracedInput)>>);
+pub struct Traces {
+    /// Each with when it ended. Oldest first.
+    kept: Mutex<VecDeque<(BootInstant, TracedInput)>>,
+    /// Since the worker last looked.
+    was_read: AtomicBool,
+}
 
 impl Traces {
     /// Those that ended `within` so long, of one input in so many.
     pub fn latest(&self, within: Duration, one_in: u32) -> Vec<TracedInput> {
-        let (now, all) = (BootInstant::now(), self.0.lock());
+        self.was_read.store(true, Relaxed);
+        let (now, all) = (BootInstant::now(), self.kept.lock());
         let recent = all.iter().skip_while(|(at, _)| now.since(*at) > within.min(KEPT_FOR));
         recent.map(|(_, it)| *it).filter(|it| is_among(one_in, it.session, it.tick)).collect()
     }
@@ -47,6 +56,7 @@ pub struct Tracer {
     on_their_way: Vec<Progress>,
     /// Those that wait for their turn at [`Traces`].
     ended: Vec<TracedInput>,
+    stamped_until: Option<Instant>,
 }
 
 /// What has moved a trace on.
@@ -75,11 +85,25 @@ struct Progress {
 }
 
 impl Tracer {
-    /// The worker is about to be given this datagram of a player or a relay.
+    /// Has the `endpoints` tell when datagrams arrive, for as long as somebody reads the `traces`.
+    pub fn follow_readers(&mut self, traces: &Traces, endpoints: [&dyn Endpoint; 2]) {
+        let (now, was_on) = (Instant::now(), self.stamped_until.is_some());
+        self.stamped_until = match traces.was_read.swap(false, Relaxed) {
+            true => Some(now + STAMPED_FOR),
+            false => self.stamped_until.filter(|until| now < *until),
+        };
+        if was_on != self.stamped_until.is_some()
+            && let Err(error) = endpoints.iter().try_for_each(|it| it.report_arrivals(!was_on))
+        {
+            tracing::warn!("cannot switch the kernel's stamps on datagrams: {error}");
+        }
+    }
+
+    /// The worker is about to be given these bytes of a player or a relay.
     #[inline]
-    pub fn note_datagram(&mut self, datagram: &Datagram) {
-        let Range { start, end } = datagram.bytes.as_ptr_range();
-        self.batch.extend(datagram.arrived.map(|at| (start.addr()..end.addr(), at)));
+    pub fn note_arrival(&mut self, bytes: &[u8], arrived: Option<BootInstant>) {
+        let Range { start, end } = bytes.as_ptr_range();
+        self.batch.extend(arrived.map(|at| (start.addr()..end.addr(), at)));
     }
 
     /// Begins to follow what the worker has stepped since the last call, of packets read at `read`.
@@ -143,7 +167,7 @@ impl Tracer {
         });
         // A reader can lose its core with the lock in hand, and a worker must not wait for that.
         if !self.ended.is_empty()
-            && let Some(mut kept) = traces.0.try_lock()
+            && let Some(mut kept) = traces.kept.try_lock()
         {
             let now = BootInstant::now();
             for input in self.ended.drain(..) {

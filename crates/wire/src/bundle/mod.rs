@@ -52,7 +52,8 @@ pub enum Direction {
 pub struct Shape {
     /// The largest UDP payload. A packet that would not fit even alone is sent all the same.
     pub bytes: u16,
-    /// A bundle that is not full leaves at most this often.
+    /// A bundle that is not full leaves at most this often. With 0, each end's passes set the pace.
+    /// A wait saves datagrams between many relays and many workers: see `journal/decisions/naps.md`.
     pub wait_us: u16,
 }
 
@@ -66,7 +67,7 @@ impl Shape {
     /// The default, for a network that carries IP packets of `mtu` bytes whole.
     pub fn for_mtu(mtu: u16) -> Shape {
         let bytes = mtu.saturating_sub(IP_AND_UDP_BYTES).min(LARGEST_USEFUL_BYTES);
-        Shape { bytes, wait_us: 1_000 }
+        Shape { bytes, wait_us: 0 }
     }
 
     /// Says what is wrong, if anything.

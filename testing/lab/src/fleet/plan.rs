@@ -16,10 +16,7 @@ use surefoot_service::file::read_text;
 use toml::{Table, Value};
 
 use crate::cli::{FleetPlan, Io, Route, StoreKind};
-
-/// Waking a thread costs a fleet's machines far more than one machine's loopback, so their workers
-/// gather for twice the usual time. `set` can replace it.
-const GATHER_US: u32 = 1_000;
+use crate::trial::throttle;
 
 /// The runs that were chosen, in the file's order.
 pub struct Plan {
@@ -173,7 +170,8 @@ impl Run {
             ensure!(scenario.faults.iter().any(is_it), "the scenario has no kill called `{fault}`");
             ensure!(*machine > 0, "the first machine writes the report, so it cannot be destroyed");
         }
-        let run = Run { config: keys.configure()?, keys, scenario };
+        let mut run = Run { config: keys.configure()?, keys, scenario };
+        throttle::fix_pace(&run.scenario, &mut run.config.gather_us, throttle::NAP_US);
         run.route().shape()?;
         Ok(run)
     }
@@ -181,13 +179,15 @@ impl Run {
     /// The players' path, from one generator's machine.
     pub fn route(&self) -> Route {
         let (keys, shape) = (&self.keys, Shape::for_mtu(self.keys.mtu));
+        let mut bundle_wait_us = shape.wait_us;
+        throttle::fix_pace(&self.scenario, &mut bundle_wait_us, throttle::BUNDLE_WAIT_US);
         Route {
             relays: if keys.path == Way::Relayed { keys.relays } else { 0 },
             relay_io: keys.relay_io,
             bundled: keys.path == Way::Bundled,
             by_shard: true,
             bundle_bytes: shape.bytes,
-            bundle_wait_us: shape.wait_us,
+            bundle_wait_us,
         }
     }
 
@@ -221,7 +221,7 @@ impl Keys {
         config.coordinator = CoordinatorConfig::embedded("unused");
         (config.workers, config.cluster.shards) = (self.workers, Some(self.shards));
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
-        (config.node.replies, config.gather_us) = (self.replies, GATHER_US);
+        config.node.replies = self.replies;
         let file = tempfile::NamedTempFile::new()?;
         config.write(file.path())?;
         let admit = self.admit.iter().map(|whom| format!("node.admit={whom}"));

@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use surefoot_game::Time;
 use surefoot_load::{Batch, DeviceAddress};
+use surefoot_net::pacer::Pacer;
 use surefoot_net::{BATCH, Endpoint, wait_readable};
 use surefoot_relay::{RelayIo, Setup};
 
-use super::transport::{Deliver, GATHER, Transport};
+use super::transport::{Deliver, Transport};
 
 /// The relay in the clients' tokens. No packet ever goes there.
 pub const ENDPOINT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
 
-const LONGEST_GATHER: Duration = Duration::from_millis(1);
+const LONGEST_PERIOD: Duration = Duration::from_millis(1);
 const READY_LIMIT: Duration = Duration::from_secs(20);
 
 struct Bundled {
@@ -33,7 +34,6 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     getrandom::fill(&mut seed)?;
     let bundle_wait = Duration::from_micros(setup.shape.wait_us.into());
     let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
-    relay_io.servers.report_arrivals()?;
     let mut bundled = Bundled { relay_io, bundle_wait, origin: Instant::now(), now: Time(0) };
     while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
@@ -63,14 +63,22 @@ impl Transport for Bundled {
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
         // A bundle that was due a moment from now would otherwise wait for a whole sleep more.
-        if self.bundle_wait <= self.gather() {
+        if self.bundle_wait <= LONGEST_PERIOD {
             self.relay_io.relay.end_waits();
         }
         self.relay_io.end_pass(self.now);
     }
 
-    /// A bundle leaves no more often than this anyway, and on a virtual machine each waking is dear.
-    fn gather(&self) -> Duration {
-        self.bundle_wait.clamp(GATHER, LONGEST_GATHER)
+    fn report_arrivals(&self) -> std::io::Result<()> {
+        self.relay_io.servers.report_arrivals(true)
+    }
+
+    fn choose_nap(&self, pacer: &mut Pacer, took: Duration) -> Duration {
+        pacer.set_round_trip(self.relay_io.relay.round_trip());
+        match self.bundle_wait.is_zero() {
+            true => pacer.choose_nap(took),
+            // A bundle leaves no more often than this anyway.
+            false => self.bundle_wait.min(LONGEST_PERIOD).saturating_sub(took),
+        }
     }
 }

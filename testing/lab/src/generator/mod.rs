@@ -105,7 +105,6 @@ impl Generators {
         let (herd, sources) = sources::start(plan, &*game)?;
         let ledger = (!plan.audiences.is_empty()).then(|| Arc::new(Ledger::new(herd)));
         let audiences = ledger.as_ref().map(|ledger| plan.start_audiences(&game, ledger));
-        let audiences = audiences.transpose()?.unwrap_or_default();
         let rewinders = (plan.play.rewinds > 0).then(|| {
             rewinds::start(plan, &*game, ledger.as_ref().context("--rewinds needs --views")?)
         });
@@ -114,7 +113,7 @@ impl Generators {
             start,
             go,
             threads: Vec::new(),
-            audiences,
+            audiences: audiences.transpose()?.unwrap_or_default(),
             rewinders,
             sources,
             couriers,
@@ -156,6 +155,7 @@ impl Generators {
                     }
                     touch_memory(crowd.users() as usize * BYTES_PER_USER, start_at);
                     let transport = connect(Lane { index, count, users: crowd.users() })?;
+                    trace_one_in.map_or(Ok(()), |_| transport.report_arrivals())?;
                     Ok(Generator { crowd, transport, news, own_news, admin_calls })
                 });
                 let generator = seated.map_err(|error| ready.send(error)).ok()?;

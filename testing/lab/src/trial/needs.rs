@@ -5,7 +5,7 @@ use surefoot_load::Scenario;
 use surefoot_load::scenario::{Action, Target};
 use surefoot_net::thread::allowed_cores;
 
-use super::degrade;
+use super::{degrade, throttle};
 use crate::cli::{self, Coordinator, Io, StoreKind};
 use crate::cores::{Cores, Demand};
 use crate::rig::{self, Blueprint, Direction, Filter, Medium, Relays, Sandbox, WallClock};
@@ -90,16 +90,24 @@ impl Needs {
         let notes = caveats.iter().filter(|(applies, _)| *applies).map(|it| it.1.into()).collect();
         let clock_library = has(Action::ClockStep).then(WallClock::library).transpose()?;
         let world = play.world.as_deref().map(std::path::absolute).transpose()?;
-        let mut options = options.clone();
-        if scenario.has_poison() && options.server_program.is_none() {
-            let mut buggy = rig::program(None)?.into_os_string();
-            buggy.push("-buggy");
-            options.server_program = Some(buggy.into());
-        }
+        let options = suited_to(scenario, options.clone())?;
         let blueprint =
             Blueprint { options, coordinator, cores, medium, clock_library, shaped, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
+}
+
+fn suited_to(scenario: &Scenario, mut options: cli::Cluster) -> Result<cli::Cluster> {
+    if scenario.has_poison() && options.server_program.is_none() {
+        let mut buggy = rig::program(None)?.into_os_string();
+        buggy.push("-buggy");
+        options.server_program = Some(buggy.into());
+    }
+    let (wait_us, mut nap_us) = (&mut options.fleet.route.bundle_wait_us, 0);
+    throttle::fix_pace(scenario, wait_us, throttle::BUNDLE_WAIT_US);
+    throttle::fix_pace(scenario, &mut nap_us, throttle::NAP_US);
+    options.set.splice(..0, (nap_us > 0).then(|| format!("gather_us={nap_us}")));
+    Ok(options)
 }
 
 fn check_fleet(fleet: &cli::Fleet) -> Result<()> {

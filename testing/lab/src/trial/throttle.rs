@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use surefoot_load::Scenario;
 use surefoot_load::scenario::{Resource, Throttle};
 use surefoot_node::map::ServerId;
 
@@ -11,6 +12,17 @@ use crate::rig::{Direction, Rig, Server};
 
 /// A server's need is what it used in this time before the fault.
 pub const MEASURED_FOR: Duration = Duration::from_secs(5);
+/// The pace of a loaded worker and of a loaded relay.
+pub const NAP_US: u32 = 500;
+pub const BUNDLE_WAIT_US: u16 = 1_000;
+
+/// Gives a `setting` that is 0 its `loaded` value, if the scenario has a throttle. What an idle server
+/// spends on latency would otherwise be measured as its need, and the throttle would take only that.
+pub fn fix_pace<T: Default + PartialEq>(scenario: &Scenario, setting: &mut T, loaded: T) {
+    if *setting == T::default() && scenario.faults.iter().any(|it| it.throttle().is_some()) {
+        *setting = loaded;
+    }
+}
 
 /// Every server's running total of one resource, at one moment.
 pub struct Reading(BTreeMap<ServerId, (Instant, f64)>);
