@@ -29,6 +29,7 @@ struct Site {
 
 struct Server {
     port: FrameEndpoint,
+    asked_at: Ipv4Addr,
     news: Receiver<Result<String, String>>,
 }
 
@@ -112,12 +113,12 @@ impl Server {
         };
         let (ports, options) = ((SocketAddrV4::new(address, 7000), 1), SocketOptions::default());
         let interface = XdpInterface::attach_and_tell(interface, ports, options, tell)?;
-        Ok(Server { port: interface.endpoint(0)?, news })
+        Ok(Server { port: interface.endpoint(0)?, asked_at: address, news })
     }
 
     fn answers(&mut self, player: &UdpSocket, within: Duration) -> bool {
         player.set_read_timeout(Some(within)).unwrap();
-        player.send_to(b"input", self.port.local_addr()).unwrap();
+        player.send_to(b"input", (self.asked_at, self.port.local_addr().port())).unwrap();
         let mut inbox = Inbox::default();
         wait_readable(&[&self.port], within);
         self.port.receive(&mut inbox);
@@ -144,7 +145,10 @@ fn until(mut condition: impl FnMut() -> bool) {
 #[test]
 fn a_reply_goes_to_the_router_and_not_to_the_balancer_that_brought_the_input() {
     let site = Site::new();
-    site.until_answered(&mut Server::start("eth0", SHARED).unwrap(), false);
+    for bound_to in [SHARED, Ipv4Addr::UNSPECIFIED] {
+        let server = Server::start("eth0", bound_to).unwrap();
+        site.until_answered(&mut Server { asked_at: SHARED, ..server }, false);
+    }
 }
 
 #[test]
