@@ -17,6 +17,15 @@ const EVENTS_REPAIRED_WITHIN_S: u64 = 5;
 /// A pass whose deferred steps made it so much longer than usual has made too many.
 const LONG_REPLAY: Duration = Duration::from_millis(15);
 const LEAST_DEFERRED_STEPS: usize = 500;
+/// A pass that has left no packet queued may make so many deferred steps, which take under a
+/// millisecond. The next follows at once, so a replay gets all the time that players leave.
+const SPARE_STEPS: usize = 4_000;
+/// The pace of a worker that is never at the end of its queue. It takes about half of a core.
+const DEFERRED_STEPS_PER_MS: usize = 3_000;
+/// The same while that queue may yet pass. See journal/decisions/twice-the-players.md.
+const YIELDING_STEPS_PER_MS: usize = DEFERRED_STEPS_PER_MS / 8;
+/// A pass catches up for no more time than this, or a long pass would make the next one longer.
+const MOST_CATCH_UP: Duration = Duration::from_millis(4);
 
 /// Why a shard is copied, from the most urgent down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, strum::FromRepr)]
@@ -154,6 +163,17 @@ pub(crate) struct StepBudget {
 }
 
 impl StepBudget {
+    /// How many steps are wanted of a pass that came `gap` after the last.
+    #[inline]
+    pub fn pace(gap: Duration, is_backlogged: bool, may_wait: bool) -> usize {
+        let at = |per_ms: usize| per_ms * gap.min(MOST_CATCH_UP).as_micros() as usize / 1_000;
+        match (is_backlogged, may_wait) {
+            (false, _) => at(DEFERRED_STEPS_PER_MS).max(SPARE_STEPS),
+            (true, true) => at(YIELDING_STEPS_PER_MS),
+            (true, false) => at(DEFERRED_STEPS_PER_MS),
+        }
+    }
+
     /// Grants up to `wanted` steps. The pass that had the last grant `took` so long.
     #[inline]
     pub fn renew(&mut self, wanted: usize, took: Duration) {
@@ -168,6 +188,12 @@ impl StepBudget {
         self.most = self.most.max(LEAST_DEFERRED_STEPS);
         self.granted = wanted.min(self.most);
         self.left = self.granted;
+    }
+
+    /// Whether the last pass would have made more.
+    #[inline]
+    pub fn is_used_up(&self) -> bool {
+        self.left == 0 && self.granted > 0
     }
 
     /// Counts so many steps as made.

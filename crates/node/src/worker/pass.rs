@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::health::controller::Pass;
 use crate::health::lateness::PassFacts;
 use crate::health::vitals::Census;
+use crate::io::budget::StepBudget;
 use crate::io::outbox::Outbox;
 use crate::settings::Saved;
 use crate::shard::Shard;
@@ -18,12 +19,6 @@ use crate::shard::Shard;
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// How fast a worker makes another leader's steps at most. That takes about half of a core.
-const DEFERRED_STEPS_PER_MS: usize = 3_000;
-/// The same while its own players' packets wait. See journal/decisions/twice-the-players.md.
-const YIELDING_STEPS_PER_MS: usize = DEFERRED_STEPS_PER_MS / 8;
-/// A pass catches up for no more time than this, or a long pass would make the next one longer.
-const MOST_CATCH_UP: Duration = Duration::from_millis(4);
 /// No further checkpoint begins in a tick once those begun in it have this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
@@ -50,9 +45,7 @@ impl<G: Game> Worker<G> {
             self.hurry_renewal();
         }
         let cx = &mut self.cx;
-        let yields = pass.backlogged && cx.vitals.reactions.awaits_spare_time;
-        let per_ms = if yields { YIELDING_STEPS_PER_MS } else { DEFERRED_STEPS_PER_MS };
-        let steps = per_ms * gap.min(MOST_CATCH_UP).as_micros() as usize / 1_000;
+        let steps = StepBudget::pace(gap, pass.backlogged, cx.vitals.reactions.awaits_spare_time);
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         note_lateness(cx, gap, pass);

@@ -30,8 +30,12 @@ pub(super) struct Kept {
 }
 
 impl<G: Game> Worker<G> {
-    /// Whether packets wait for their turns, so that the next pass should follow at once.
-    pub fn has_kept_packets(&self) -> bool {
+    /// Whether the next pass should follow at once: packets wait for their turns, or a replay for its budget.
+    pub fn has_work_left(&self) -> bool {
+        self.has_kept_packets() || self.cx.budget.deferred_steps.is_used_up()
+    }
+
+    pub(super) fn has_kept_packets(&self) -> bool {
         !self.kept.is_empty()
     }
 

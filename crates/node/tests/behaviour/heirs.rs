@@ -114,3 +114,18 @@ fn a_replay_waits_for_the_passes_that_leave_no_packet_queued() {
     assert!(queued > 0 && 2 * queued < free, "{replayed:?}");
     assert!(replayed[10..].iter().all(|it| *it == 0), "{replayed:?}");
 }
+
+#[test]
+fn an_heir_with_time_to_spare_replays_without_a_rest() {
+    let mut cluster = after_a_crash();
+    // In so few passes the heir makes few steps, and nearly all are due by the last.
+    cluster.run_spaced(4, 7 * PASS);
+    let has_work_left = |cluster: &Cluster| {
+        cluster.servers.iter().flat_map(|it| &it.worker).any(|it| it.has_work_left())
+    };
+    assert!(has_work_left(&cluster));
+    // Each of these passes is too short to earn more than three steps.
+    cluster.run_spaced(10, Duration::from_micros(1));
+    assert!(!has_work_left(&cluster));
+    assert!(steps_by_pass(cluster, PASS, |_| false).iter().map(|it| it.0).sum::<u64>() < 2_000);
+}
