@@ -77,6 +77,7 @@ fn overflow_stack(depth: u64) -> u64 {
 impl<G: Game> Game for Buggy<G> {
     const NAME: &'static str = G::NAME;
     const VERSION: u32 = G::VERSION;
+    const INPUT_BITS: &'static [u8] = G::INPUT_BITS;
 
     type State = G::State;
     type Input = G::Input;

@@ -6,7 +6,7 @@ use bytemuck::{bytes_of, bytes_of_mut};
 use crate::Game;
 use crate::fixed::mix;
 
-/// An integer in a state. It is always read as signed, and a guess wraps to its width.
+/// An integer in a state or an input. It is always read as signed, and a guess wraps to its width.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Field {
     offset: usize,
@@ -34,6 +34,10 @@ pub trait Coder {
         let guess = self.get(field);
         self.update(field, guess, bits)
     }
+
+    /// Updates a field that the step copies `from` a field of its input. That costs nothing for a
+    /// client that holds the input. For a filler it is [`Coder::keep`].
+    fn echo(&mut self, field: Field, from: Field, bits: u32) -> i64;
 }
 
 /// Hashes the guesses at one step, and answers as a server's coder would. An extrapolation may rely
@@ -112,5 +116,10 @@ impl Coder for Fingerprinter<'_> {
         let value = if bits == 0 { guess } else { field.read(self.after) };
         field.write(self.state, value);
         value
+    }
+
+    fn echo(&mut self, field: Field, from: Field, bits: u32) -> i64 {
+        self.hash = mix(self.hash ^ (from.offset as u64) << 8 ^ from.bytes as u64);
+        self.keep(field, bits)
     }
 }

@@ -10,6 +10,8 @@ use crate::{Appearance, Blocks, Coder, EventsLayout, Layout, Presence, Surroundi
 pub const MAX_STATE_BYTES: usize = 1216;
 /// The largest input.
 pub const MAX_INPUT_BYTES: usize = 100;
+/// An input of up to this size travels as its difference from the last. See [`Game::INPUT_BITS`].
+pub const MAX_SMALL_INPUT_BYTES: usize = 8;
 /// The largest command.
 pub const MAX_COMMAND_BYTES: usize = 16;
 
@@ -38,6 +40,11 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Raise it whenever a rule or a layout changes: a client with another version is refused.
     /// If you forget, the rest of the [`Identity`](crate::Identity) catches most changes.
     const VERSION: u32;
+
+    /// For each byte of a small input, how many bits usually hold its change from one tick to the next.
+    /// Only those are sent, and a packet with a greater change has its inputs whole. A byte that is
+    /// not listed takes 8. It may differ between builds.
+    const INPUT_BITS: &'static [u8] = &[];
 
     /// Everything about one player that movement depends on. Replies carry the bytes that
     /// changed, so prefer deadlines to countdowns and rings to shifted arrays.

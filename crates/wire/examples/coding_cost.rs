@@ -24,10 +24,10 @@ fn main() {
     };
     measure("delta", encode_delta, |code, state| _ = delta::apply(code, state));
     let encode = |blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>| {
-        steps::encode::<Skyreach>(blocks, before, after, out);
+        steps::encode::<Skyreach>(blocks, (before, after), None, out);
     };
     measure("steps", encode, |code, state| {
-        _ = steps::apply::<Skyreach>(code, 0, state);
+        _ = steps::apply::<Skyreach>((code, 0), state, || None);
     });
     let encode_digest = |blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>| {
         let mut digest = StateDigest(0);

@@ -6,7 +6,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
-use crate::{Key, TAG_BYTES};
+use crate::{Key, TAG_BYTES, ccm};
 
 const LANES: usize = 4;
 /// So many packets are laid out before the first is loaded. A register that is loaded from several
@@ -54,6 +54,7 @@ pub struct Unencrypted {
     /// Where each packet begins in the buffer.
     starts: [usize; BATCH],
     count: usize,
+    pub(crate) with_short_tags: Box<ccm::Unencrypted>,
 }
 
 /// Whether the header takes one update and the body another.
@@ -177,7 +178,7 @@ impl Unencrypted {
             return key.encrypt_in_place(&{ nonce }, &mut out[start..], header_len);
         }
         if self.count == BATCH {
-            self.encrypt(out);
+            self.encrypt_some(out);
         }
         let place = self.count % BATCH;
         self.lanes[place / LANES].describe(place % LANES, key, &nonce, len, header_len);
@@ -187,6 +188,7 @@ impl Unencrypted {
     /// Encrypts them all. They must be where they were written.
     #[inline]
     pub fn encrypt(&mut self, buffer: &mut [u8]) {
+        self.with_short_tags.encrypt(buffer);
         if self.count > 0 {
             self.encrypt_some(buffer);
         }

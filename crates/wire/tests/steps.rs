@@ -4,6 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use skyreach::{Input, Skyreach, State};
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::fixed::Rng;
 use surefoot_game::{Blocks, Coder, Field, Game, Loaded, Movement, Playtest, SessionId};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::steps;
@@ -39,6 +40,9 @@ impl<const EXTRAPOLATES: bool> Game for Wild<EXTRAPOLATES> {
             last ^= coder.keep(Field::at::<u8>(LEN - 1 - at % LEN), bits % 3);
         }
         coder.get(Field::at::<u8>(usize::MAX));
+        for (at, from) in [(last as u8, 0), (7, 1)].into_iter().filter(|_| EXTRAPOLATES) {
+            coder.echo(Field::at::<u16>(at.into()), Field::at::<u8>(from), 5);
+        }
     }
 
     fn filler(&self, _: &u8) -> u8 {
@@ -55,6 +59,7 @@ impl<const EXTRAPOLATES: bool> Game for Wild<EXTRAPOLATES> {
 fn assert_rebuilt<G: Game>(first: Vec<u8>, writes: &[Vec<(usize, u8)>], junk: u8) {
     let (mut states, mut codes, mut code) = (vec![first], Vec::new(), Vec::new());
     let mut digest = StateDigest::of(&states[0]);
+    let input = |nth: usize| (junk >> nth & 1 == 1).then(|| Rng::new(nth as u64).any::<G::Input>());
     for (nth, writes) in writes.iter().enumerate() {
         let (mut next, mut blocks) = (states[nth].clone(), Blocks::default());
         for &(at, value) in writes {
@@ -65,14 +70,16 @@ fn assert_rebuilt<G: Game>(first: Vec<u8>, writes: &[Vec<(usize, u8)>], junk: u8
         let mut before = Vec::from_iter((0..LEN).map(byte));
         digest.update(blocks, &before, &next);
         assert_eq!(digest, StateDigest::of(&next));
-        steps::encode::<G>(blocks, &mut before, &next, &mut code);
+        steps::encode::<G>(blocks, (&mut before, &next), input(nth).as_ref(), &mut code);
         codes.extend(&code);
         states.push(next);
     }
     let last = &states[writes.len()];
     for (skipped, base) in states.iter().enumerate() {
         let mut state = base.clone();
-        let changed = steps::apply::<G>(&codes, skipped as u64, &mut state).unwrap();
+        let mut inputs = (skipped..).map(input);
+        let changed =
+            steps::apply::<G>((&codes, skipped as u64), &mut state, || inputs.next()?).unwrap();
         assert_eq!(&state, last);
         assert!((0..LEN).all(|at| base[at] == last[at] || changed.holds(at)));
         assert_eq!(StateDigest::of(base) == digest, base == last);
@@ -93,8 +100,8 @@ proptest! {
 
     #[test]
     fn no_code_causes_a_panic(codes in vec(any::<u8>(), 0..200), skipped in 0..3u64) {
-        _ = steps::apply::<Wild<true>>(&codes, skipped, &mut [0; LEN]);
-        _ = steps::apply::<Skyreach>(&codes, skipped, &mut [0xff; size_of::<State>()]);
+        _ = steps::apply::<Wild<true>>((&codes, skipped), &mut [0; LEN], || Some(9));
+        _ = steps::apply::<Skyreach>((&codes, skipped), &mut [0xff; size_of::<State>()], || None);
     }
 }
 
@@ -106,7 +113,7 @@ fn each_extrapolation_has_its_own_fingerprint() {
 }
 
 #[test]
-fn a_step_of_skyreach_takes_under_nine_bytes() {
+fn a_step_of_skyreach_takes_under_seven_bytes_and_needs_its_input() {
     const STEPS: usize = 5_000;
     const PLAYERS: u64 = 20;
     let (game, mut code, mut bytes) = (Skyreach::new(3), Vec::new(), 0);
@@ -120,15 +127,20 @@ fn a_step_of_skyreach_takes_under_nine_bytes() {
             let blocks = Skyreach::footprint(&before);
             steps::encode::<Skyreach>(
                 blocks,
-                bytes_of_mut(&mut before),
-                bytes_of(&state),
+                (bytes_of_mut(&mut before), bytes_of(&state)),
+                Some(&input),
                 &mut code,
             );
-            steps::apply::<Skyreach>(&code, 0, bytes_of_mut(&mut client)).unwrap();
+            assert!(
+                steps::apply::<Skyreach>((&code, 0), bytes_of_mut(&mut { client }), || None)
+                    .is_err()
+            );
+            steps::apply::<Skyreach>((&code, 0), bytes_of_mut(&mut client), || Some(input))
+                .unwrap();
             assert_eq!(client, state);
             bytes += code.len();
         }
     }
     let mean = bytes as f64 / STEPS as f64 / PLAYERS as f64;
-    assert!(mean < 9.0, "{mean}");
+    assert!(mean < 7.0, "{mean}");
 }

@@ -8,7 +8,7 @@ use crate::glide::{SPREAD_PERCENT_PER_STEP, TURN_PER_BANK};
 use crate::state::TRAIL_STEPS;
 use crate::terrain::SLOPE_ONE;
 use crate::units::{GRAVITY, Vector};
-use crate::{Mode, State, TrailEntry};
+use crate::{Input, Mode, State, TrailEntry};
 
 const POSITION: [Field; 3] = axes::<i32>(offset_of!(State, position));
 const VELOCITY: [Field; 3] = axes::<i16>(offset_of!(State, velocity));
@@ -38,9 +38,9 @@ const fn axes<T>(offset: usize) -> [Field; 3] {
 pub(crate) fn extrapolate(coder: &mut impl Coder) {
     let old_yaw = coder.get(YAW);
     let mode = Mode::from_byte(coder.keep(MODE, 1) as u8);
-    coder.keep(BUTTONS, 1);
-    coder.keep(YAW, 10);
-    coder.keep(PITCH, 6);
+    coder.echo(BUTTONS, Field::at::<u8>(offset_of!(Input, buttons)), 1);
+    coder.echo(YAW, Field::at::<u16>(offset_of!(Input, yaw)), 10);
+    coder.echo(PITCH, Field::at::<i8>(offset_of!(Input, pitch)), 6);
     let steps = add(coder, STEPS, 1, 0);
     if add_and_compare(coder, STAMINA, 0, 7) < 0 {
         coder.update(EXERTED, steps, 0);

@@ -137,7 +137,7 @@ impl<G: Playtest> Script<G> {
             let changed = state.differences(before);
             let (before, after) = (bytes_of_mut(before.state_mut()), bytes_of(state.state()));
             digest.update(changed, before, after);
-            is_copied = steps::encode::<G>(changed, before, after, code);
+            is_copied = steps::encode::<G>(changed, (before, after), Some(&input), code);
             self.lines.push(Line {
                 step: Step { input, filler: false, seen: false },
                 digest: *digest,
@@ -148,13 +148,13 @@ impl<G: Playtest> Script<G> {
         }
     }
 
-    /// Whether `reply` has just the codes of `lines`, and the digest after them. They are the first
-    /// unconfirmed ones.
+    /// Whether `reply` has just the codes of `lines`, and no other digest than the one after them.
+    /// They are the first unconfirmed ones.
     #[inline(always)]
     pub fn calls_for(&self, lines: &[Line<G::Input>], reply: &Reply) -> bool {
         *reply.payload == self.codes[self.confirmed_bytes..][..code_bytes(lines)]
             && lines.iter().all(|line| line.is_within_limits)
-            && lines.last().is_some_and(|last| reply.digest == Some(last.digest))
+            && lines.last().is_some_and(|last| reply.digest.is_none_or(|it| it == last.digest))
     }
 
     /// The same for any `lines`, or none, which must be within the limits with all before them.
@@ -162,7 +162,7 @@ impl<G: Playtest> Script<G> {
         let [before, all] = [lines.start, lines.end].map(|end| &self.lines[..end]);
         self.codes.get(code_bytes(before)..code_bytes(all)) == Some(reply.payload)
             && all.iter().all(|line| line.is_within_limits)
-            && all.last().is_some_and(|last| reply.digest == Some(last.digest))
+            && all.last().is_some_and(|last| reply.digest.is_none_or(|it| it == last.digest))
     }
 
     /// The lines before the bookmark, and the state after them.

@@ -96,7 +96,7 @@ impl<G: Playtest> Floor<G> {
             self.game.step(state, &input);
             *likely_footprint = G::footprint(state);
             let changed = digest.update(blocks, before, bytes_of(state));
-            steps::encode::<G>(changed, before, bytes_of(state), &mut code);
+            steps::encode::<G>(changed, (before, bytes_of(state)), Some(&input), &mut code);
             log.push((nth, input, *digest));
             let start = replies.len();
             replies.extend([[0; 4], digest.0.to_le_bytes()].as_flattened());

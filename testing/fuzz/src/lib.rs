@@ -6,6 +6,7 @@
 mod client;
 #[path = "../../../crates/node/tests/behaviour/cluster/mod.rs"]
 mod cluster;
+mod compact;
 mod edit;
 mod formats;
 mod memif;
@@ -16,6 +17,7 @@ mod view_rig;
 mod views;
 
 pub use client::client;
+pub use compact::compact;
 pub use formats::{journal, token};
 pub use memif::memif;
 pub use relays::relays;
@@ -26,8 +28,9 @@ pub use views::views;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its fuzzer and of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 10] = [
     ("client", client),
+    ("compact", compact),
     ("journal", journal),
     ("memif", memif),
     ("peers", peers),

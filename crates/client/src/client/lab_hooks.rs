@@ -66,23 +66,24 @@ impl<G: Game> Client<G> {
         self.connection.as_ref().filter(|_| only_plays)?.steady(&self.pace, &self.round_trip)
     }
 
-    /// Catches up with it, given the inputs after the `confirmed` tick, and when each was made.
+    /// Catches up with it, given the `confirmed` tick with its input, the inputs after that, and when each was made.
     pub fn end_steady(
         &mut self,
         steady: Steady,
-        confirmed: Tick,
+        (confirmed, input): (Tick, G::Input),
         inputs: impl Iterator<Item = (G::Input, Time)>,
     ) {
         if let (Some(connection), Some(prediction)) = (&mut self.connection, &mut self.prediction) {
             prediction.confirm_without_states(prediction.predicted_tick());
-            prediction.confirmed_tick = confirmed;
+            (prediction.confirmed_tick, prediction.confirmed_input) = (confirmed, input);
             inputs.for_each(|(input, made_at)| prediction.push_without_states(made_at, input));
             connection.end_steady(&steady, prediction.predicted_tick());
         }
         (self.pace, self.round_trip) = (steady.pace, steady.round_trip);
     }
 
-    /// Opens an Input that this client has just written, as the lab's cheats do to alter it.
+    /// Opens an Input that this client has just written, as the lab's cheats do to alter it. A compact
+    /// one shows only its newest tick.
     pub fn open_own<'a>(&self, packet: &'a mut [u8]) -> Result<Inputs<'a>, Rejected> {
         let connection = self.connection.as_ref().ok_or(Rejected::Forged)?;
         let (uplink, confirmed) = (&connection.uplink, self.confirmed().map(|(tick, _)| tick));
@@ -91,7 +92,21 @@ impl<G: Game> Client<G> {
             confirmed.unwrap_or_default(),
             connection.route(),
         );
-        header.open(packet, &uplink.key, size_of::<G::Input>())
+        let mut inputs = header.open(packet, &uplink.key, size_of::<G::Input>())?;
+        uplink.options.widths.inspect(|widths| inputs.resolve(*widths, None));
+        Ok(inputs)
+    }
+
+    /// The input that it has sent for the confirmed tick, unless a filler took that.
+    pub fn confirmed_input(&self) -> Option<G::Input> {
+        self.prediction.as_ref().map(|it| it.confirmed_input)
+    }
+
+    /// Stops building on the inputs that it has sent, and lets no reply do so. A cheat that sends others
+    /// for the same ticks does not know which were applied.
+    pub fn distrust_own_inputs(&mut self) {
+        (self.options.predicts, self.options.widths) = (false, None);
+        self.connection.iter_mut().for_each(|it| it.distrust_own_inputs());
     }
 
     /// The newest tick in the Input that it has just written, if another follows at once with the rest.

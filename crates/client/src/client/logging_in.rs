@@ -147,7 +147,8 @@ impl<G: Game> Client<G> {
                 (self.last_loss, self.directory.0) = (last_loss, Default::default());
                 self.round_trip.of_handshake = login.round_trip;
                 let relays = self.token.relayed.then(|| self.token.endpoints.clone());
-                let uplink = Uplink { extrapolation: self.extrapolation, ..uplink };
+                let uplink =
+                    Uplink { extrapolation: self.extrapolation, options: self.options, ..uplink };
                 let mut connection =
                     Connection::new(now, uplink, (route, address), relays, login.round_trip);
                 connection.welcomed_by(from);

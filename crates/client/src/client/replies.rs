@@ -3,7 +3,7 @@
 use bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::parts::is_part;
-use surefoot_wire::state::{Form, MAX_SEND_EVERY, Newest, Reply};
+use surefoot_wire::state::{Form, MAX_SEND_EVERY, Newest, Reply, is_compact};
 use surefoot_wire::{Epoch, Rejected, TimeRate};
 
 use crate::connection::Connection;
@@ -31,7 +31,11 @@ impl<G: Game> Client<G> {
             }
             _ => packet,
         };
-        let reply = self.open_reply(packet)?;
+        let has_short_tag = is_compact(packet);
+        let reply = self.open_reply(packet).inspect_err(|_| {
+            let link = self.connection.as_mut().filter(|_| has_short_tag);
+            link.into_iter().for_each(Connection::note_short_tag_failure);
+        })?;
         if let Some((confirmed, _)) = self.confirmed().filter(|it| reply.account.tick < it.0)
             && self.connection.as_ref().is_some_and(|it| it.newest_reply == Newest::default())
         {
@@ -93,9 +97,10 @@ impl<G: Game> Client<G> {
                 let as_predicted = changed.map(|changed| AsPredicted { from, state, changed });
                 on_event(Event::Heard(reply, as_predicted));
                 let Ok(reconciled) = reconciled else {
-                    self.recover_from(reply.form);
+                    self.recover_from(reply);
                     return Err(Rejected::Malformed);
                 };
+                self.connection.iter_mut().for_each(|it| it.needs_whole_state = false);
                 if was_paused && !prediction.is_paused() {
                     self.pace.end_pause(now, &reply.account, prediction.predicted_tick());
                 }
@@ -214,17 +219,20 @@ impl<G: Game> Client<G> {
         }
     }
 
-    /// A reply in this form has not given the state that it should.
+    /// A reply has not given the state that it should. The states and the ticks are as they were.
     #[cold]
-    fn recover_from(&mut self, form: Form) {
-        match (form, &mut self.connection) {
+    fn recover_from(&mut self, reply: &Reply) {
+        let Some(connection) = &mut self.connection else { return };
+        match reply.form {
+            // Either the prediction is wrong or the extrapolation is. A digest will tell which.
+            Form::Steps if reply.digest.is_none() => connection.wants_state = true,
             // The owner's extrapolation only has the same fingerprint as ours. Ask for deltas.
-            (Form::Steps, Some(connection)) => {
+            Form::Steps => {
                 (self.extrapolation, connection.uplink.extrapolation) = (0, 0);
                 connection.wants_state = true;
             }
-            // Only a broken server sends such a delta. Start again from a whole state.
-            _ => self.prediction = None,
+            // Only a broken server sends such a delta.
+            _ => connection.needs_whole_state = true,
         }
     }
 }

@@ -6,11 +6,12 @@
 
 use surefoot_game::{TICK, Tick, Time};
 use surefoot_wire::MAX_PACKET_BYTES;
+use surefoot_wire::ccm::ShortTagKey;
 use surefoot_wire::input::Uplink;
 use surefoot_wire::lanes::{Opened, Opener, Unencrypted};
 use surefoot_wire::state::{Newest, Reply};
 
-use super::{Connection, PROBE_AFTER, RESEND, SHORT_HEADERS};
+use super::{Connection, PROBE_AFTER, RESEND, SHORT_HEADERS, compact};
 use crate::pace::Pace;
 use crate::repeats::COPIES;
 use crate::round_trip::{ALLOWANCE_NS, RoundTrip};
@@ -19,6 +20,8 @@ use crate::round_trip::{ALLOWANCE_NS, RoundTrip};
 #[derive(Clone)]
 pub struct Steady {
     uplink: Uplink,
+    short_tag_key: Option<ShortTagKey>,
+    is_in_step: bool,
     /// The number of the last packet before the newest reply.
     answered_number: u32,
     newest_reply: Newest,
@@ -40,6 +43,7 @@ impl Connection {
                 && self.is_answered()
                 && self.probes_left == 0)
             && !(self.has_news || self.has_backlog || self.wants_state || self.is_reset)
+            && !self.needs_whole_state
             && (self.path_response.is_none() && self.bypassed_owner().is_none())
             && self.short_headers.start <= self.uplink.sent
             && self.short_headers.end == self.answered_number + SHORT_HEADERS
@@ -49,6 +53,8 @@ impl Connection {
             && self.uplink.sent < u32::MAX / 4;
         is_steady.then(|| Steady {
             uplink: self.uplink.clone(),
+            short_tag_key: self.short_tags.key(),
+            is_in_step: self.is_in_step,
             answered_number: self.answered_number,
             newest_reply: self.newest_reply,
             sent_at: self.sent_at,
@@ -72,7 +78,7 @@ impl Connection {
         (self.sent_at, self.send_at) = (steady.sent_at, steady.sent_at + RESEND);
         (self.state_heard, self.answered_at) = (steady.heard_at, steady.heard_at);
         self.probe_at = steady.heard_at + PROBE_AFTER;
-        self.answered_number = steady.answered_number;
+        (self.answered_number, self.is_in_step) = (steady.answered_number, steady.is_in_step);
         self.short_headers.end = steady.answered_number + SHORT_HEADERS;
         self.addresses.states_heard(steady.states_heard);
     }
@@ -118,16 +124,22 @@ impl Steady {
         None
     }
 
-    /// Appends a packet with all the `inputs` after `confirmed`, for `unencrypted` to encrypt.
+    /// Appends a packet with all the `inputs` after the `confirmed` one, for `unencrypted` to encrypt.
     #[inline(always)]
     pub fn transmit<'a>(
         &mut self,
         now: Time,
-        (confirmed, inputs): (Tick, impl Iterator<Item = &'a [u8]>),
+        (confirmed, previous): (Tick, &[u8]),
+        inputs: impl Iterator<Item = &'a [u8]> + Clone,
         out: &mut Vec<u8>,
         unencrypted: &mut Unencrypted,
     ) {
-        let count = self.uplink.write_short_among(confirmed, 0, inputs, out, Some(unencrypted));
+        let (uplink, rows) = (&mut self.uplink, (previous, inputs.clone()));
+        let compact = self
+            .is_in_step
+            .then(|| uplink.write_compact((confirmed, 0), rows, out, Some(unencrypted)));
+        let short = || uplink.write_short_among(confirmed, 0, inputs, out, Some(unencrypted));
+        let count = compact.flatten().unwrap_or_else(short);
         let newest = (confirmed.0 as u8).wrapping_add(count);
         let older = self.newest_ticks;
         self.newest_ticks = std::array::from_fn(|nth| *older.get(nth + 1).unwrap_or(&newest));
@@ -146,10 +158,9 @@ impl Steady {
         &self,
         packet: &[u8],
         opened: (Option<Opened<'a>>, &'a mut Vec<u8>),
-        since: Tick,
     ) -> Option<Reply<'a>> {
-        let reply =
-            Reply::open_usual(packet, opened, (&self.uplink.key, &self.newest_reply), since)?;
+        let keys = (&self.uplink.key, self.short_tag_key.as_ref());
+        let reply = Reply::open_usual(packet, opened, keys, &self.newest_reply)?;
         (reply.account.skipped_ticks == 0 && reply.as_newest() > self.newest_reply).then_some(reply)
     }
 
@@ -164,7 +175,7 @@ impl Steady {
     #[inline(always)]
     pub fn confirm(&mut self, now: Time, (reply, made_at): (&Reply, Time), predicted: Tick) {
         (self.newest_reply, self.heard_at) = (reply.as_newest(), now);
-        self.answered_number = self.uplink.sent;
+        (self.answered_number, self.is_in_step) = (self.uplink.sent, compact::is_in_step(reply));
         self.states_heard += 1;
         self.round_trip.measure(now, made_at);
         self.pace.observe(&reply.account, predicted, &self.round_trip);

@@ -6,8 +6,9 @@ use surefoot_check::Promise;
 use surefoot_node::PlayerPacket;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::{Replies, Settings};
+use surefoot_wire::ccm::MOST_FAILURES;
 use surefoot_wire::input::Header;
-use surefoot_wire::state::Form;
+use surefoot_wire::state::{Form, is_compact};
 
 use crate::cluster::{Cluster, SERVERS};
 use crate::overload::press;
@@ -64,6 +65,50 @@ fn a_short_input_is_never_opened_twice() {
     let dropped = &cluster.servers[cluster.leader()].worker.as_ref().unwrap().counters().dropped;
     assert_eq!(dropped[Dropped::Replayed] + dropped[Dropped::OutOfContext], 600);
     assert_steady(&mut cluster, Form::Delta);
+}
+
+#[test]
+fn a_client_demands_full_tags_after_so_many_forgeries_and_opens_no_short_one_again() {
+    let mut cluster = playing(Replies::Delta);
+    let forge = |cluster: &mut Cluster, count| {
+        let mut forged = cluster.players[0].heard.clone();
+        *forged.last_mut().unwrap() ^= 1;
+        let from = cluster.players[0].client.endpoint().unwrap();
+        (0..count).for_each(|_| cluster.players[0].hear(cluster.now, from, &forged));
+    };
+    forge(&mut cluster, MOST_FAILURES - 1);
+    assert_steady(&mut cluster, Form::Delta);
+    let mut genuine = cluster.players[0].heard.clone();
+    assert!(is_compact(&genuine));
+    assert!(cluster.players[0].client.open_reply(&mut genuine.clone()).is_ok());
+    forge(&mut cluster, 1);
+    assert!(cluster.players[0].client.open_reply(&mut genuine).is_err());
+    assert_steady(&mut cluster, Form::Delta);
+    assert!(!is_compact(&cluster.players[0].heard) && is_compact(&cluster.players[1].heard));
+    assert_eq!((cluster.count(Count::Logins), cluster.count(Count::Fillers)), (2, 0));
+}
+
+/// Its rows would otherwise be laid on the input from before the fillers.
+#[test]
+fn a_compact_input_is_stepped_unless_it_comes_after_a_filler() {
+    for fillers in [0, 1] {
+        let mut cluster = playing(Replies::Delta);
+        let (mut late, player) = (cluster.from_players[0].clone(), &mut cluster.players[0]);
+        let confirmed = player.client.confirmed().unwrap().0;
+        let inputs = Vec::from_iter((0..24).map(|nth| [nth; 3]));
+        let rows = (&[0; 3][..], inputs.iter().map(|it| &it[..]));
+        late.bytes.clear();
+        player.client.uplink().unwrap().write_compact((confirmed, 0), rows, &mut late.bytes, None);
+        while cluster.count(Count::Fillers) < fillers {
+            cluster.from_players.clear();
+            cluster.run(1);
+        }
+        let (inputs, replies) = (cluster.count(Count::Inputs), cluster.count(Count::Replies));
+        cluster.from_players = vec![late];
+        cluster.run(1);
+        assert!(cluster.count(Count::Replies) > replies, "it was not opened");
+        assert_eq!(cluster.count(Count::Inputs) > inputs, fillers == 0);
+    }
 }
 
 #[test]

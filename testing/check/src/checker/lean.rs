@@ -28,6 +28,7 @@ const STEPS_AHEAD: usize = 64;
 pub struct Lean<G: Playtest> {
     session: SessionId,
     confirmed: Tick,
+    confirmed_input: G::Input,
     fillers: u64,
     epoch: Epoch,
     allowance: Allowance,
@@ -58,6 +59,12 @@ impl<G: Playtest> Lean<G> {
         self.confirmed
     }
 
+    /// The input for that tick.
+    #[inline]
+    pub fn confirmed_input(&self) -> &G::Input {
+        &self.confirmed_input
+    }
+
     /// The tick of the newest input.
     #[inline]
     pub fn predicted(&self) -> Tick {
@@ -66,7 +73,9 @@ impl<G: Playtest> Lean<G> {
 
     /// The inputs for the ticks after the confirmed one.
     #[inline]
-    pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &G::Input> + DoubleEndedIterator {
+    pub fn unconfirmed(
+        &self,
+    ) -> impl ExactSizeIterator<Item = &G::Input> + DoubleEndedIterator + Clone {
         self.waiting().iter().map(|line| &line.step.input)
     }
 
@@ -127,7 +136,7 @@ impl<G: Playtest> Lean<G> {
 
     /// The same for the replies that a delay or a loss brings: a digest alone, a state that has been
     /// seen, or codes that begin at another tick. Where codes are missing, a real client too goes by
-    /// its prediction and the digest.
+    /// its prediction and the digest. Without a digest it confirms nothing, and nor does this.
     pub fn accepts_any(
         &mut self,
         audit: &mut Audit<G>,
@@ -144,7 +153,10 @@ impl<G: Playtest> Lean<G> {
             && (reply.epoch, account.fillers) == (self.epoch, self.fillers)
             && reply.marks.is_empty()
             && lines.is_some_and(|(first, end)| self.script.allows(first..end, reply));
-        if is_expected {
+        if is_expected && reply.is_useless_from(self.confirmed) {
+            audit.judge(self.session, account.tick, self.allowance.check(now, account));
+            audit.count(&Ok(()), true);
+        } else if is_expected {
             self.confirm(audit, now, account, sent_at);
         }
         is_expected
@@ -165,6 +177,7 @@ impl<G: Playtest> Lean<G> {
         }
         let settled = self.settled + account.tick.since(self.confirmed) as usize;
         self.script.confirm(std::mem::replace(&mut self.settled, settled)..settled);
+        self.confirmed_input = self.script.lines()[settled - 1].step.input;
         let mut asked = Time(0);
         while self.confirmed < account.tick {
             (self.confirmed, asked) = (self.confirmed + 1, sent_at(self.confirmed + 1));
@@ -207,6 +220,7 @@ impl<G: Playtest> Checker<G> {
         Some(Lean {
             session: self.session,
             confirmed,
+            confirmed_input: client.confirmed_input()?,
             fillers: self.chain.fillers,
             epoch,
             allowance: std::mem::replace(&mut self.chain.allowance, Allowance::UNKNOWN),

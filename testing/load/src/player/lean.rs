@@ -97,7 +97,7 @@ impl<G: Playtest> Device<G> {
             && let Ok(reply) = &mut client.open_reply(&mut stage.packet)
             && lean.accepts_any(&mut stage.audit, now, reply, sent_at(&self.meter))
         {
-            if reply.account.tick > confirmed {
+            if lean.confirmed() > confirmed {
                 client.confirm_without_states(local, reply);
             } else {
                 // A client looks at no state for a reply that it cannot adopt.
@@ -106,10 +106,14 @@ impl<G: Playtest> Device<G> {
             if reply.needs_prediction_from(confirmed) {
                 reply.form = Form::Digest;
             }
-            self.meter.heard(now, reply, &mut stage.books);
+            if !reply.is_useless_from(confirmed) {
+                self.meter.heard(now, reply, &mut stage.books);
+            }
             stage.books.tally.populations[self.meter.population()].states_checked += 1;
             stage.books.tally.lean_states += 1;
-            if reply.account.tick > confirmed && second != second_of(now) {
+            if self.lean.as_ref().is_some_and(|it| it.confirmed() > confirmed)
+                && second != second_of(now)
+            {
                 self.locate(now, from, session, stage);
             }
             return true;

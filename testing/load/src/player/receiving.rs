@@ -74,7 +74,7 @@ impl<G: Playtest> Device<G> {
         let was_playing = self.joining.is_none();
         let checked_before = stage.audit.findings().states_checked;
         let (mut adopted, mut was_corrected, mut refusal) = (false, false, None);
-        let mut is_plain = false;
+        let (mut is_plain, confirmed) = (false, client.confirmed().map(|(tick, _)| tick));
         // A packet that does not open is an old connection's, or a stray.
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
             session.checker.client_event(&mut stage.audit, now, id, from, &event);
@@ -83,6 +83,9 @@ impl<G: Playtest> Device<G> {
                 link.reassembly = Default::default();
             }
             match event {
+                // The inputs that it answers wait for a later state, as their client does.
+                Event::Heard(reply, _) if confirmed.is_some_and(|it| reply.is_useless_from(it)) => {
+                }
                 Event::Heard(reply, as_predicted) => {
                     meter.heard(now, reply, &mut stage.books);
                     is_plain = as_predicted.is_some()

@@ -69,7 +69,7 @@ impl<G: Playtest> VirtualUser<G> {
         let made_at = ticks.clone().map(|tick| rhythm.local(meter.waiting(tick).scheduled));
         let inputs = lean.unconfirmed().copied().zip(made_at);
         let whole = self.device.client.as_mut().expect("a steady player has a client");
-        whole.end_steady(client, lean.confirmed(), inputs);
+        whole.end_steady(client, (lean.confirmed(), *lean.confirmed_input()), inputs);
         self.device.meter.end_steady(meter, ticks);
         self.sessions[self.current].played_at = Some(located_at);
         (self.device.lean, self.device.rhythm) = (Some(lean), rhythm);
@@ -104,7 +104,7 @@ impl<G: Playtest> SteadyPlayer<G> {
         let made_at = |tick| rhythm.local(meter.waiting(tick).scheduled);
         let is_ours = letter.generation == self.device_address.generation;
         (meter.can_hear(now) && is_ours && letter.from == self.endpoint).then_some(())?;
-        let reply = &client.open_usual(&letter.packet, (opened, &mut stage.packet), confirmed)?;
+        let reply = &client.open_usual(&letter.packet, (opened, &mut stage.packet))?;
         let next = reply.account.tick + 1;
         (next > lean.predicted() || client.can_hear(local, made_at(next))).then_some(())?;
         lean.accepts(&mut stage.audit, now, reply, |tick| meter.waiting(tick).sent())
@@ -155,7 +155,8 @@ impl<G: Playtest> SteadyPlayer<G> {
                 let (inputs, start) = (lean.unconfirmed().map(bytes_of), out.bytes.len());
                 client.transmit(
                     local_now,
-                    (lean.confirmed(), inputs),
+                    (lean.confirmed(), bytes_of(lean.confirmed_input())),
+                    inputs,
                     &mut out.bytes,
                     &mut out.unencrypted,
                 );

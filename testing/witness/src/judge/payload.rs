@@ -7,6 +7,9 @@ struct StepCode<'a> {
     code: &'a [u8],
     bits_read: usize,
     state: &'a mut [u8],
+    input: &'a [u8],
+    /// What the bit at the first echo has said.
+    echoes: Option<bool>,
 }
 
 /// The delta of `docs/protocol.md`, written from that text and not from the code.
@@ -49,8 +52,12 @@ pub fn digest(state: &[u8]) -> u32 {
     padded.chunks(8).zip(1..).map(hash).fold(0, u64::wrapping_add) as u32
 }
 
-/// Applies all but the first `skipped` codes.
-pub fn undo_steps<G: Game>(mut codes: &[u8], skipped: u64, state: &mut [u8]) -> Option<()> {
+/// Applies all but the first `skipped` codes. Each has its place among the client's `inputs`.
+pub fn undo_steps<G: Game>(
+    (mut codes, inputs): (&[u8], &[Vec<u8>]),
+    skipped: u64,
+    state: &mut [u8],
+) -> Option<()> {
     for nth in 0.. {
         let len = match *codes {
             [] => break,
@@ -62,8 +69,10 @@ pub fn undo_steps<G: Game>(mut codes: &[u8], skipped: u64, state: &mut [u8]) -> 
         };
         let code = codes.split_off(..len).filter(|code| !code.is_empty())?;
         if nth >= skipped {
-            let mut reader = StepCode { code, bits_read: 4, state };
+            let input = inputs.get(nth as usize).map_or(&[][..], Vec::as_slice);
+            let mut reader = StepCode { code, bits_read: 4, state, input, echoes: None };
             G::extrapolate(&mut reader);
+            (reader.echoes != Some(true) || !input.is_empty()).then_some(())?;
             let delta = code.get(reader.bits_read.div_ceil(8)..)?;
             if !delta.is_empty() {
                 undo_delta(delta, state)?;
@@ -82,10 +91,23 @@ impl StepCode<'_> {
     }
 }
 
+fn value_in(bytes: &[u8], field: Field) -> i64 {
+    let bytes = bytes.get(field.range()).unwrap_or_default();
+    field.wrap(bytes.iter().rfold(0, |value, byte| 256 * value + i64::from(*byte)))
+}
+
 impl Coder for StepCode<'_> {
     fn get(&mut self, field: Field) -> i64 {
-        let bytes = self.state.get(field.range()).unwrap_or_default();
-        field.wrap(bytes.iter().rfold(0, |value, byte| 256 * value + i64::from(*byte)))
+        value_in(self.state, field)
+    }
+
+    fn echo(&mut self, field: Field, from: Field, bits: u32) -> i64 {
+        let echoes = self.echoes.unwrap_or_else(|| self.take(1) == 1);
+        self.echoes = Some(echoes);
+        match echoes {
+            true => self.update(field, value_in(self.input, from), 0),
+            false => self.update(field, value_in(self.state, field), bits),
+        }
     }
 
     fn update(&mut self, field: Field, guess: i64, bits: u32) -> i64 {

@@ -446,12 +446,17 @@ fn say_cut_off(server: ServerId) -> Result<()> {
 }
 
 fn changes(old: &Identity, new: &Identity) -> String {
+    // No server says which protocol it speaks to clients, so this names the new one.
+    let same_game = format!(
+        "the same game, so clients of protocol {} will only pause, and any others need an update",
+        surefoot_wire::PROTOCOL_VERSION
+    );
     let all = [
         (old.version != new.version, format!("version {} to {}", old.version, new.version)),
         (old.layout != new.layout, new.layout.to_string()),
         (old.world != new.world, "another world file".into()),
         (old.rules != new.rules, "other steps".into()),
-        (old == new, "the same game, so clients will only pause".into()),
+        (old == new, same_game),
     ];
     Vec::from_iter(all.into_iter().filter_map(|(holds, text)| holds.then_some(text))).join("; ")
 }

@@ -50,6 +50,8 @@ pub(in crate::serve) struct ClientPath {
     /// When its client last took the replies back to the direct path, by asking for that address.
     return_timer: Interval,
     validation: Option<Box<PathValidation>>,
+    /// The sender and the length of the last packet from elsewhere, if it was too short to be answered.
+    unanswered: Option<Box<(PlayerAddress, usize)>>,
 }
 
 /// Kept for a while after an Input has come from a new address.
@@ -71,6 +73,15 @@ impl ClientPath {
             carried_share: std::mem::take(&mut self.carried_share),
             ..Self::default()
         };
+    }
+
+    /// Whether a new address that has `sent` a packet of so many bytes has earned an `answer` of so many.
+    /// A challenge is longer than a compact Input, so it takes two.
+    pub fn pay_for_answer(&mut self, from: PlayerAddress, sent: usize, answer: usize) -> bool {
+        let earlier = self.unanswered.take().filter(|it| it.0 == from).map_or(0, |it| it.1);
+        let is_paid = (1..=earlier + sent).contains(&answer);
+        self.unanswered = (!is_paid).then(|| Box::new((from, sent)));
+        is_paid
     }
 
     pub fn has_complained(&self, now: Time) -> bool {

@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use surefoot_game::{Tick, Time};
+use surefoot_wire::ccm::ShortTagKey;
+use surefoot_wire::dialect::Dialect;
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::input::{Header, Report, SILENCE_PACKETS};
-use surefoot_wire::state::{MAX_REPLAYED_STEPS, Mark, Payload};
+use surefoot_wire::state::{MAX_COMPACT_LAG, MAX_REPLAYED_STEPS, Mark, Payload};
 
 use super::unconfirmed::Unconfirmed;
 use crate::io::replay_window::ReplayWindow;
@@ -16,6 +18,11 @@ use crate::time::interval::Interval;
 /// A client that is further behind than this many ticks is sent long headers, in case the reason
 /// is that it cannot expand the short ones.
 const MAX_SHORT_LAG: u64 = 64;
+
+/// Step codes for a client that predicts have a digest once in so many ticks. While earlier replies are
+/// on their way it is more often, since a client that has missed one must wait for a digest.
+const DIGEST_EVERY: u64 = 16;
+const DIGEST_EVERY_IN_FLIGHT: u64 = 4;
 
 /// A packet that brings no step is answered at most this often, in case a reply was lost.
 pub(in crate::serve) const REPEAT_REPLY_EVERY: Duration = Duration::from_millis(30);
@@ -46,6 +53,9 @@ pub(in crate::serve) struct HotSession {
     awaits_lease: bool,
     /// Whether it is among the [`Answers`](super::answers::Answers) that are yet to be made.
     pub awaits_answer: bool,
+    /// Whether its last packet confirmed no more than the one before, as after a lost reply.
+    is_stuck: bool,
+    pub dialect: Dialect,
     unconfirmed: Unconfirmed,
 }
 
@@ -65,6 +75,8 @@ impl HotSession {
             unanswered: 0,
             awaits_lease: false,
             awaits_answer: false,
+            is_stuck: false,
+            dialect: Dialect::default(),
             unconfirmed: Unconfirmed::Untracked,
         }
     }
@@ -161,6 +173,7 @@ impl HotSession {
     /// and whether it can decode steps, if it has said.
     #[inline(always)]
     pub fn note_report(&mut self, report: &Report, decodes_steps: Option<bool>, tick: Tick) {
+        self.is_stuck = report.confirmed <= self.confirmed;
         (self.confirmed, self.wants_state) = (report.confirmed, report.wants_state);
         if let Some(decodes_steps) = decodes_steps {
             self.unconfirmed.track(decodes_steps, tick);
@@ -213,6 +226,21 @@ impl HotSession {
         self.replied_tick < tick && self.confirmed.is_some_and(is_in_step)
     }
 
+    /// The key with which a reply for `tick` may be compact, if it may have a short header.
+    #[inline(always)]
+    pub fn short_tag_key(&self, tick: Tick) -> Option<&ShortTagKey> {
+        self.dialect.short_tag_key().filter(|_| tick.since(self.confirmed()) <= MAX_COMPACT_LAG)
+    }
+
+    /// Whether step codes up to `tick` need a digest, although its client should have predicted them.
+    #[inline(always)]
+    fn is_digest_due(&self, tick: Tick) -> bool {
+        let is_in_flight = self.confirmed() < self.replied_tick;
+        let every = if is_in_flight { DIGEST_EVERY_IN_FLIGHT } else { DIGEST_EVERY };
+        let is_in_same_span = (1..every).contains(&(tick.0 ^ self.replied_tick.0));
+        !is_in_same_span || self.is_stuck || !self.dialect.predicts()
+    }
+
     /// How a reply describes the state at `tick`, which has these unconfirmed `marks`. `news` is room for
     /// what the last reply lacked.
     #[inline(always)]
@@ -232,6 +260,13 @@ impl HotSession {
             let has_new_fillers = marks.iter().any(|it| it.last() > self.replied_tick);
             if replies == Replies::Digest || has_new_fillers && replies != Replies::Whole {
                 return Payload::Digest(digest, None);
+            }
+            if replies == Replies::Delta
+                && marks.is_empty()
+                && !self.is_digest_due(tick)
+                && let Some(steps @ Payload::Steps(_)) = self.unconfirmed.news(self.replied_tick)
+            {
+                return steps;
             }
             // Repeating the replies that are on their way would make each grow with the round trip.
             if since < self.replied_tick && replies != Replies::Whole {

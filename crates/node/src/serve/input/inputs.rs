@@ -99,13 +99,15 @@ fn handle_inputs<G: Game>(
     let (route, tick) = (hot.route().unwrap_or(!our_route), session.tick);
     let header = header.expand(connection.number_seen, tick, route);
     let missed = header.number.wrapping_sub(connection.number_seen).wrapping_sub(1);
-    let inputs = match connection.open::<G>(header, packet, copy) {
+    let mut inputs = match connection.open::<G>(header, packet, copy) {
         Err(Dropped::Replayed) => {
             step_overtaken(serving, header, packet)?;
             return path::handle_duplicate(serving, *from, header, packet);
         }
         opened => opened?,
     };
+    hot.dialect.note_options(&inputs, &connection.key);
+    hot.dialect.read::<G>(&mut inputs, tick);
     let (report, newest) = (&inputs.report, inputs.newest());
     // A new leader has not seen the old packets' numbers. But they name an old route, so a
     // replay cannot pass for a sign of life. A goodbye or a step happens once, so it always is one.
@@ -235,10 +237,11 @@ fn step_overtaken<G: Game>(
         return Ok(());
     }
     let (tick, mut packet) = (serving.session(slot).tick, packet.to_vec());
-    let Ok(inputs) = header.open(&mut packet, &connection.key, size_of::<G::Input>()) else {
+    let Ok(mut inputs) = header.open(&mut packet, &connection.key, size_of::<G::Input>()) else {
         return Ok(());
     };
     serving.local(slot).hot.note_overtaken_opened(behind);
+    serving.local(slot).hot.dialect.read::<G>(&mut inputs, tick);
     if inputs.report.confirmed > Some(tick) {
         return Ok(());
     }
@@ -261,8 +264,9 @@ pub fn resume_packet<G: Game>(serving: &mut Serving<G>, packet: &[u8]) -> Result
         return Ok(false);
     };
     let header = header.expand(connection.number_seen, tick, route);
-    let inputs = header.open(&mut packet, &connection.key, size_of::<G::Input>());
-    let Some(inputs) = inputs.ok().filter(|it| it.newest() > Some(tick)) else { return Ok(false) };
+    let mut inputs = header.open(&mut packet, &connection.key, size_of::<G::Input>()).ok();
+    inputs.iter_mut().for_each(|it| player.local.hot.dialect.read::<G>(it, tick));
+    let Some(inputs) = inputs.filter(|it| it.newest() > Some(tick)) else { return Ok(false) };
     let newest = inputs.newest();
     step_unanswered(serving, slot, inputs)?;
     let reached = serving.session(slot).tick;
@@ -376,9 +380,6 @@ fn correct_path<G: Game>(
     if !may_answer {
         return;
     }
-    if let Some(session) = serving.replica.sessions.get_mut(slot) {
-        session.connection = Some(connection);
-    }
     // Anybody can copy a packet and send it from elsewhere. So a new address gets no state
     // until it has answered, and never more bytes than it sent.
     let (key, mut packet) = (&connection.key, Vec::new());
@@ -394,9 +395,14 @@ fn correct_path<G: Game>(
     } else if let Some(number) = serving.local(slot).hot.next_packet_number() {
         PathChallenge(response).write(Downlink { key, epoch: serving.epoch, number }, &mut packet);
     }
-    if from == connection.address || (1..=packet_len).contains(&packet.len()) {
-        serving.out.to_players.push(from, |out| out.append(&mut packet));
+    let path = &mut serving.local(slot).path;
+    if from != connection.address && !path.pay_for_answer(from, packet_len, packet.len()) {
+        return;
     }
+    if let Some(session) = serving.replica.sessions.get_mut(slot) {
+        session.connection = Some(connection);
+    }
+    serving.out.to_players.push(from, |out| out.append(&mut packet));
 }
 
 #[cold]

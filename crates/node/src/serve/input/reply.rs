@@ -77,7 +77,12 @@ pub(in crate::serve) fn write<G: Game>(
             let mut news = None;
             let reply = outgoing(policy, stepper, hot, (spare, Telling::InFull), &mut news);
             if can_expand && reply.fits_short_header() {
-                reply.write_short_unencrypted(key, *epoch, out, unencrypted);
+                let short_tag_key = hot.short_tag_key(tick);
+                if !short_tag_key
+                    .is_some_and(|it| reply.write_compact(it, *epoch, out, unencrypted))
+                {
+                    reply.write_short_unencrypted(key, *epoch, out, unencrypted);
+                }
             } else {
                 // Passed to this call, the first would have to be in memory, and not in registers.
                 std::hint::cold_path();

@@ -1,0 +1,132 @@
+//! The compact State: a reply of a few bytes, with [a short tag](crate::ccm).
+//!
+//! Like any reply with a short header, it is its owner's only one for its tick.
+
+use surefoot_game::Tick;
+
+use super::{Account, Form, Newest, Outgoing, Payload, Reply, ShortHeader};
+use crate::ccm::{MAX_BODY_BYTES, Nonce, ShortTagKey};
+use crate::codec::{Reader, Rejected, Writer, expand};
+use crate::digest::StateDigest;
+use crate::lanes::Unencrypted;
+use crate::{COMPACT_STATE, Epoch, SHORT_INPUT};
+
+/// A client can expand the tick if it has confirmed one that is no further behind than this.
+pub const MAX_COMPACT_LAG: u64 = (1 << (TICK_BITS - 1)) - 1;
+
+/// The header holds, from the top: the kind, two flags, the epoch's lowest bit, the credit and the tick.
+const HEADER_BYTES: usize = 2;
+const HAS_DIGEST: u16 = 1 << 13;
+const HAS_STEPS: u16 = 1 << 12;
+const EPOCH_SHIFT: u32 = 11;
+const TICK_BITS: u32 = 6;
+/// In the place of the credit, this says that the body begins as a short State's does.
+const CREDIT_FOLLOWS: u8 = 31;
+
+/// Whether a State is compact.
+#[inline(always)]
+pub fn is_compact(packet: &[u8]) -> bool {
+    matches!(packet, [COMPACT_STATE..SHORT_INPUT, ..])
+}
+
+/// As for a short header, it is [`Form::Digest`] if there is a digest.
+#[inline]
+pub(super) fn form(first: u8) -> Form {
+    match u16::from(first) << u8::BITS {
+        header if header & HAS_DIGEST != 0 => Form::Digest,
+        header if header & HAS_STEPS != 0 => Form::Steps,
+        _ => Form::Delta,
+    }
+}
+
+/// It holds the whole header, which therefore need not be associated data. A connection ends with
+/// its era, so the era's higher bits are left out.
+#[inline(always)]
+fn nonce(header: u16, epoch: Epoch, tick: Tick, fillers: u64) -> Nonce {
+    let low = u64::from(header.swap_bytes()) | (fillers % (1 << 24)) << 16;
+    let high = u64::from(epoch.0) | tick.0 >> TICK_BITS << u32::BITS;
+    Nonce::new(u128::from(low) | u128::from(high) << 40)
+}
+
+impl Outgoing<'_> {
+    /// Appends the packet as a compact one, for `unencrypted` to encrypt, unless it is too long.
+    /// Returns whether it has. All that [`Outgoing::write_short`] requires holds here too.
+    #[inline(always)]
+    pub fn write_compact(
+        &self,
+        key: &ShortTagKey,
+        epoch: Epoch,
+        out: &mut Vec<u8>,
+        unencrypted: &mut Unencrypted,
+    ) -> bool {
+        let Account { tick, fillers, credit, skipped_ticks, .. } = self.account;
+        let (digest, news) = match self.payload {
+            Payload::Digest(digest, news) => (Some(digest), news.copied()),
+            news => (None, Some(news)),
+        };
+        let news = news.unwrap_or(Payload::Steps(&[]));
+        let may_fit = match news {
+            Payload::Steps(codes) => codes.len() <= MAX_BODY_BYTES,
+            // It has a byte for the tick, and three of masks at the least.
+            Payload::Delta { changes, .. } => {
+                changes.iter().all(|it| it.has_at_most(MAX_BODY_BYTES as u32 - 4))
+            }
+            Payload::Whole | Payload::Digest(..) => false,
+        };
+        if !may_fit {
+            return false;
+        }
+        let credit = if skipped_ticks == 0 { credit.min(CREDIT_FOLLOWS) } else { CREDIT_FOLLOWS };
+        let header = u16::from(COMPACT_STATE) << u8::BITS
+            | (HAS_DIGEST * u16::from(digest.is_some()))
+            | (HAS_STEPS * u16::from(news.form() == Form::Steps))
+            | (epoch.0 as u16 % 2) << EPOCH_SHIFT
+            | u16::from(credit) << TICK_BITS
+            | (tick.0 as u16 % (1 << TICK_BITS));
+        let body = out.len() + HEADER_BYTES;
+        out.put(&header.to_be_bytes());
+        if credit == CREDIT_FOLLOWS {
+            self.account.write_short(out);
+        }
+        let end = out.len() + digest.map_or(0, |_| size_of::<StateDigest>());
+        out.put_u32(digest.unwrap_or_default().0);
+        out.truncate(end);
+        news.write(tick, self.state, out);
+        let fits = (1..=MAX_BODY_BYTES).contains(&(out.len() - body));
+        match fits {
+            true => {
+                unencrypted.with_short_tags.add(key, nonce(header, epoch, tick, fillers), out, body)
+            }
+            false => out.truncate(body - HEADER_BYTES),
+        }
+        fits
+    }
+}
+
+impl<'a> Reply<'a> {
+    /// Opens a compact State. The caller must count its failures: see [`crate::ccm::MOST_FAILURES`].
+    #[inline(always)]
+    pub fn open_compact(
+        packet: &'a mut [u8],
+        key: &ShortTagKey,
+        newest: &Newest,
+    ) -> Result<Reply<'a>, Rejected> {
+        let (header, sealed) = packet.split_first_chunk_mut().ok_or(Rejected::Malformed)?;
+        let (header, fillers) = (u16::from_be_bytes(*header), newest.fillers);
+        let epochs_behind = (newest.epoch.0 ^ u32::from(header >> EPOCH_SHIFT)) % 2;
+        let epoch = Epoch(newest.epoch.0.wrapping_sub(epochs_behind));
+        let tick = Tick(expand(header.into(), TICK_BITS, newest.tick.0));
+        let mut body = Reader::new(key.open(nonce(header, epoch, tick, fillers), sealed)?);
+        let form = if header & HAS_STEPS != 0 { Form::Steps } else { Form::Delta };
+        let account = match (header >> TICK_BITS) as u8 & CREDIT_FOLLOWS {
+            CREDIT_FOLLOWS => ShortHeader { form, epoch, tick, fillers }.account(&mut body)?,
+            credit => {
+                let spare = Some(credit.cast_signed());
+                Account { tick, fillers, credit, spare, ..Account::default() }
+            }
+        };
+        let digest = (header & HAS_DIGEST != 0).then(|| body.u32().map(StateDigest)).transpose()?;
+        let form = if body.is_empty() { Form::Digest } else { form };
+        Reply::read_news((epoch, 0), account, Vec::new(), (digest, form), body)
+    }
+}
