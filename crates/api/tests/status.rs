@@ -8,8 +8,7 @@ use surefoot_game::Identity;
 fn status(reports: [(u32, u16); 2], shards: [(u16, &str); 3]) -> ClusterStatus {
     let servers = (1..).zip(reports).map(|(id, (sessions, shards))| {
         let load = json!({"condition": "fit", "sessions": sessions, "shards": shards, "session_limit": 0,
-            "capacity": 0, "mean_sessions": 0, "mean_busy_percent": 0,
-            "level": 0, "calm": true, "busy_percent": 0,
+            "capacity": 0, "level": 0, "calm": true, "busy_percent": 0,
             "store": "ready", "unsaved": 0, "outvoted": false, "lease_quorum": 2, "followers": 2,
             "lacks_coordinator": false});
         json!({"id": id, "incarnation": 1, "zone": "", "admin": "127.0.0.1:1", "workers": [], "loads": [load]})

@@ -9,6 +9,22 @@ const PARTS: f64 = 10_000.0;
 /// Promise T1 allows one late input in a hundred.
 const MOST_LATE_PARTS: u16 = 100;
 
+/// A share, in ten thousandths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Parts(pub u16);
+
+impl Parts {
+    /// The nearest to `share`.
+    pub fn of(share: f32) -> Parts {
+        Parts((f64::from(share).clamp(0.0, 1.0) * PARTS).round() as u16)
+    }
+
+    /// From 0 to 1.
+    pub fn share(self) -> f32 {
+        (f64::from(self.0) / PARTS) as f32
+    }
+}
+
 /// Why an input was answered late.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Enum, IntoStaticStr, strum::FromRepr,

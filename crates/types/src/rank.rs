@@ -43,14 +43,16 @@ impl Load {
             shards: _,
             session_limit: _,
             capacity: _,
-            mean_sessions: _,
-            mean_busy_percent: _,
+            lateness: _,
+            on_time_limit: _,
+            is_spare: _,
             busy_percent: _,
             level: _,
             calm: _,
             is_in_use: _,
             // Only operators are told these.
             punctuality: _,
+            lacks_room: _,
             takeover_pause_ms: _,
             // These are no troubles.
             is_drained: _,

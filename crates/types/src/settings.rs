@@ -76,7 +76,7 @@ pub struct Settings {
     /// How often each online player is written to the player store, which bounds what the loss of
     /// every replica costs. With 0, a player is written only after it has left.
     pub store_online_every_ms: u32,
-    /// Whether a fit worker gives shards away while anybody plays. Turn it off only to measure one
+    /// Whether a worker gives shards away for balance or lateness while anybody plays. Turn it off only to measure one
     /// server, which then keeps a whole crowd: see `journal/decisions/memif.md`.
     pub balances_players: bool,
 }

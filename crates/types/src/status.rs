@@ -6,7 +6,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use crate::events::EventBacklog;
 use crate::map::{Member, Placement, ServerId, WorkerId};
-use crate::punctuality::Punctuality;
+use crate::punctuality::{Parts, Punctuality};
 
 /// Every server and every shard. Figures for other workers come by gossip, and lag a little.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,19 +43,27 @@ pub struct Load {
     pub session_limit: u32,
     /// How many would take all of its time, by its own measurements.
     pub capacity: u32,
-    /// Its sessions over the last half minute.
-    pub mean_sessions: u32,
-    /// How much of that time it did not have to spare.
-    pub mean_busy_percent: u8,
     /// How much of its time it has worked lately.
     pub busy_percent: u8,
     /// Its level of overload. At 0 it has no standing queue.
     pub level: u8,
-    /// Whether it has had time to spare, and no standing queue for a while.
+    /// Whether it has had time to spare and no standing queue for a while, and is no later than the others.
     pub calm: bool,
     /// How many of its inputs it has answered on time lately.
     #[serde(default)]
     pub punctuality: Punctuality,
+    /// The share of its last five seconds in which it made an input late, or would have if it had players.
+    #[serde(skip)]
+    pub lateness: Parts,
+    /// The most sessions that it may lead, if it has been later than the other servers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub on_time_limit: Option<u32>,
+    /// Whether it keeps players whom it makes late, because no other server has room for them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_room: bool,
+    /// Whether it has had under half its share of the shards, as after a restart, and has room for the rest.
+    #[serde(skip)]
+    pub is_spare: bool,
     /// The longest that players went without a leader, of the shards that it has just taken over.
     #[serde(skip)]
     pub takeover_pause_ms: u32,
@@ -100,6 +108,14 @@ pub struct Load {
     /// Whether it has no room, or its players take much of its time.
     #[serde(skip)]
     pub is_in_use: bool,
+}
+
+impl Load {
+    /// Whether it should give shards away because it is late.
+    pub fn is_over_on_time_limit(&self) -> bool {
+        self.condition == Condition::Ejected
+            || self.on_time_limit.is_some_and(|limit| (1..self.sessions).contains(&limit))
+    }
 }
 
 impl ServerStatus {
@@ -254,7 +270,7 @@ pub enum Condition {
     CutOffFromPeers,
     /// Its disk stalled lately but works now. It is used only if there is no other.
     DiskOnProbation,
-    /// It fell far behind, and the others did not. It will try again later.
+    /// It would make even a few players late, and the others do not. It leads again once it is on time.
     Ejected,
     /// It cannot use the player store, and most others can.
     CutOffFromStore,

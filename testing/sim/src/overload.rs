@@ -31,6 +31,7 @@ const ON_TIME_SHARE: f64 = 0.99;
 const ON_TIME_BESIDE_A_CROWD: f64 = 0.95;
 /// A new client repeats its inputs more often, so the need is measured only after this many seconds.
 const LIMITED_FROM_S: usize = 7;
+const DIP_ENDS_S: usize = LIMITED_FROM_S + 10;
 /// Players are on time with this much of what they need.
 const SPARE: f64 = 1.1;
 /// A crowd moves shards, and those who stay behind it must still fit every server. So they are fewer
@@ -73,6 +74,8 @@ pub enum Onset {
     Crowd,
     /// A crowd asks to join, and admission must protect the first players
     Admission,
+    /// The same, but the resource is short only for some seconds, and later logins must find room
+    Dip,
 }
 
 /// What the caller fixes of the story `overload`.
@@ -136,7 +139,7 @@ impl Overload {
             _ if overload.onset == Onset::Cut => 0.4,
             _ => 0.4 / f64::from(overload.times),
         };
-        if overload.onset != Onset::Admission {
+        if !overload.admits() {
             plan.settings.admit = Admit::Everyone;
         }
         Plan {
@@ -152,12 +155,17 @@ impl Overload {
         }
     }
 
+    fn admits(&self) -> bool {
+        matches!(self.onset, Onset::Admission | Onset::Dip)
+    }
+
     /// The seconds in which the players need more than there is, or ever more of them join.
     fn onset_s(&self) -> Range<usize> {
         match self.onset {
             Onset::Cut => LIMITED_FROM_S..LIMITED_FROM_S,
             Onset::Crowd => LIMITED_FROM_S + 1..LIMITED_FROM_S + 3,
             Onset::Admission => LIMITED_FROM_S + 1..LIMITED_FROM_S + 12,
+            Onset::Dip => LIMITED_FROM_S + 1..DIP_ENDS_S,
         }
     }
 
@@ -166,7 +174,7 @@ impl Overload {
         match self.onset {
             Onset::Cut => 1.0 / f64::from(self.times),
             Onset::Crowd => CROWD_SPARE,
-            Onset::Admission => 1.0,
+            Onset::Admission | Onset::Dip => 1.0,
         }
     }
 
@@ -174,7 +182,7 @@ impl Overload {
     /// most of the need, and would melt away in a shortage. But a wait at each hop would make
     /// slowed inputs late, so a run that is judged by those has none.
     pub fn least_pass_gap(&self) -> Duration {
-        Duration::from_millis(if self.onset == Onset::Admission { 0 } else { 2 })
+        Duration::from_millis(if self.admits() { 0 } else { 2 })
     }
 
     fn judged_s(&self) -> Range<usize> {
@@ -195,8 +203,11 @@ impl Overload {
             leave_s: (self.onset == Onset::Crowd).then_some(Span::exactly(end_s)),
             ..Population::default()
         };
+        if self.onset == Onset::Dip {
+            return after_a_dip(first, crowd, end_s);
+        }
         let has_crowd = self.onset != Onset::Cut && crowd.share > 0.0;
-        let aftermath = if self.onset == Onset::Admission { 0 } else { FORGOTTEN_WITHIN_S + 2 };
+        let aftermath = if self.admits() { 0 } else { FORGOTTEN_WITHIN_S + 2 };
         Scenario {
             duration_s: end_s + aftermath as f64,
             measure_from_s: judged.start as f64,
@@ -221,6 +232,20 @@ impl Overload {
     }
 }
 
+/// The `crowd` leaves as the dip ends, and so do some of the `first`. So the load at which links filled
+/// is not reached again until the last players join.
+fn after_a_dip(first: Population, crowd: Population, duration_s: f64) -> Scenario {
+    let (leave_s, late_s) = (Some(Span::exactly(DIP_ENDS_S as f64)), duration_s - 2.0);
+    let join_s = Span::between(late_s, late_s + 0.5);
+    let populations = vec![
+        Population { name: "leavers".into(), share: 0.15, leave_s, ..first.clone() },
+        Population { name: "late".into(), share: 0.3, join_s, ..first.clone() },
+        Population { share: 0.85, ..first },
+        Population { leave_s, ..crowd },
+    ];
+    Scenario { duration_s, populations, ..Scenario::default() }
+}
+
 impl<G: Playtest> World<G> {
     /// Called at each inspection, to set and lift the limit.
     pub fn tend_overload(&mut self) {
@@ -229,8 +254,11 @@ impl<G: Playtest> World<G> {
         };
         let (second, times) = ((self.now - players.started_at).as_secs() as usize, overload.times);
         let is_cut = overload.onset == Onset::Cut;
-        let until =
-            if overload.onset == Onset::Crowd { usize::MAX } else { overload.judged_s().end };
+        let until = match overload.onset {
+            Onset::Crowd => usize::MAX,
+            Onset::Dip => DIP_ENDS_S,
+            _ => overload.judged_s().end,
+        };
         let is_limited = (LIMITED_FROM_S..until).contains(&second);
         let has_changed = std::mem::replace(&mut overload.is_limited, is_limited) != is_limited;
         let overload = *overload;
@@ -269,7 +297,12 @@ impl<G: Playtest> World<G> {
             first_on_time: report.populations["first"].on_time_share,
         };
         let later = found.ended_s + FORGOTTEN_WITHIN_S;
-        if overload.onset == Onset::Admission {
+        if overload.onset == Onset::Dip {
+            let late = &report.populations["late"];
+            if late.joins_refused > 0 || late.sessions_joined < late.sessions_offered {
+                self.breach("T5", "logins were still closed 13 s after the dip");
+            }
+        } else if overload.onset == Onset::Admission {
             if found.first_on_time < ON_TIME_BESIDE_A_CROWD {
                 let percent = 100.0 * found.first_on_time;
                 self.breach("admission", format!("the first players were {percent:.1}% on time"));

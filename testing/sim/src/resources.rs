@@ -71,6 +71,8 @@ pub(crate) struct Pipe {
 pub(crate) struct Core {
     nanos: Usage,
     quota: Option<Quota>,
+    /// How much longer its work takes than it should, as a share of that.
+    pub slowness: f64,
     pub free_at: Time,
 }
 
@@ -152,6 +154,11 @@ impl Pipe {
         self.depths = Some(depths);
     }
 
+    /// Nothing comes out before `at`.
+    pub fn hold_until(&mut self, at: Time) {
+        self.free_at = self.free_at.max(at);
+    }
+
     /// When a datagram that enters now comes out, unless it is dropped.
     pub fn carry(&mut self, now: Time, packet: &[u8]) -> Option<Time> {
         let bytes = FRAMING_BYTES + packet.len() as u64;
@@ -190,6 +197,7 @@ impl Core {
 
     /// Does work that begins now, and returns when it ends.
     pub fn work(&mut self, now: Time, mut cost: Duration) -> Time {
+        cost += cost.mul_f64(self.slowness);
         self.nanos.add(now, cost.as_nanos() as u64);
         self.free_at = now;
         while let Some(quota) = &mut self.quota {

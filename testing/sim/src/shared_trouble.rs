@@ -11,9 +11,10 @@ use surefoot_load::Report;
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Saved;
 
+use crate::bad_machines::Flaw;
 use crate::cast;
 use crate::fault::{Act, Script};
-use crate::network::{End, Link};
+use crate::network::{End, Link, LinkProfile};
 use crate::plan::{Fixed, Plan, Story};
 use crate::rng::Rng;
 use crate::world::{Event, World};
@@ -45,6 +46,14 @@ pub enum Trouble {
     NoPlayers,
     /// Servers do not hear each other
     NoPeers,
+    /// Servers are stopped for 5 to 50 ms, about twice a second
+    Stalls,
+    /// Their links hold everything for 20 to 60 ms, about twice a second
+    Jitter,
+    /// Every round trip grows to 700 ms
+    Lag,
+    /// Disks stop answering
+    StalledDisks,
 }
 
 impl Trouble {
@@ -67,10 +76,14 @@ impl Trouble {
 
     /// Whether play is promised to go on through it, and through a crash on top of it.
     fn allows_failover(self) -> bool {
-        !matches!(self, Trouble::NoCoordinator | Trouble::NoPlayers | Trouble::NoPeers)
+        !matches!(
+            self,
+            Trouble::NoCoordinator | Trouble::NoPlayers | Trouble::NoPeers | Trouble::Lag
+        )
     }
 
-    fn script(self, id: ServerId, servers: u16, rng: &mut Rng) -> Script {
+    fn script(self, id: ServerId, plan: &Plan, rng: &mut Rng) -> Script {
+        let (servers, usual) = (plan.servers, plan.link_profile);
         let (me, lasts) = (End::Server(id), ENDS - BEGINS);
         let to_peers = Vec::from_iter((0..servers).map(|it| Link(me, End::Server(ServerId(it)))));
         let cut =
@@ -90,6 +103,17 @@ impl Trouble {
             Trouble::Loss => {
                 vec![(BEGINS, Act::Lose(to_peers.clone(), 0.4)), (ENDS, Act::Lose(to_peers, 0.0))]
             }
+            Trouble::Stalls => Flaw::Stalls.script(id, [BEGINS, ENDS], rng),
+            Trouble::Jitter => Flaw::Jitter.script(id, [BEGINS, ENDS], rng),
+            Trouble::StalledDisks => vec![(BEGINS, Act::StallDisks(id, lasts))],
+            Trouble::Lag => {
+                // A sudden one is a silence, which nobody could tell from a crash.
+                let lagging = |nth: u32| {
+                    let delay = Duration::from_millis(10) * nth;
+                    (BEGINS + 10 * delay, Act::LinkProfile(LinkProfile { delay, ..usual }))
+                };
+                (1..=35).map(lagging).chain([(ENDS, Act::LinkProfile(usual))]).collect()
+            }
             Trouble::Stops => {
                 let (stop, run) = (rng.millis(30..=60), Duration::from_millis(10));
                 let starts = (0..).map(|nth| BEGINS + (stop + run) * nth);
@@ -105,7 +129,8 @@ impl<G: Playtest> World<G> {
         let (Some(trouble), servers) = (self.plan.shared_trouble, self.plan.servers) else {
             return;
         };
-        let each = (0..servers).flat_map(|id| trouble.script(ServerId(id), servers, &mut self.rng));
+        let each =
+            (0..servers).flat_map(|id| trouble.script(ServerId(id), &self.plan, &mut self.rng));
         let mut script = Script::from_iter(each);
         if trouble.allows_failover() {
             script.push((CRASH, Act::Crash(ServerId(self.rng.within(0..servers)))));

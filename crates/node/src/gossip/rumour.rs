@@ -12,13 +12,17 @@ use super::trouble::Trouble;
 use crate::events::EventBacklog;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
-use crate::punctuality::{LateCause, Punctuality};
+use crate::punctuality::{LateCause, Parts, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
 const MAX_TOLD_BYTES: usize = 138;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
+/// No worker carries so many sessions, and the number takes three bytes.
+const HIGHEST_LIMIT: u32 = 2_000_000;
+/// Its lateness is news once that has changed by half, and by so many parts.
+const LATENESS_PRECISION: u16 = 10;
 
 pub(super) struct Rumour {
     pub peer: Peer,
@@ -141,8 +145,8 @@ fn is_drift(old: &Load, new: &Load) -> bool {
         sessions: 0,
         session_limit: 0,
         capacity: 0,
-        mean_sessions: 0,
-        mean_busy_percent: 0,
+        lateness: Parts(0),
+        on_time_limit: load.on_time_limit.map(|it| it.min(1)),
         busy_percent: 0,
         punctuality: Punctuality::default(),
         unsaved: u32::from(load.unsaved > 0 && load.condition == Condition::Draining),
@@ -155,6 +159,8 @@ fn is_drift(old: &Load, new: &Load) -> bool {
     rest(old) == rest(new)
         && old.punctuality.breach() == new.punctuality.breach()
         && is_as_late
+        && old.lateness.0.abs_diff(new.lateness.0) <= (old.lateness.0 / 2).max(LATENESS_PRECISION)
+        && old.on_time_limit >= new.on_time_limit.map(|it| it - it / 8)
         && old.sessions.abs_diff(new.sessions) <= old.sessions / SESSIONS_PRECISION
 }
 
@@ -206,16 +212,23 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
 }
 
 fn write_load(load: &Load, out: &mut Vec<u8>) {
-    let flags =
-        [load.lacks_date, load.is_drained, load.is_patching, load.is_saving, load.has_slow_disk];
+    let flags = [
+        load.lacks_date,
+        load.is_drained,
+        load.is_patching,
+        load.is_saving,
+        load.has_slow_disk,
+        load.lacks_room,
+        load.is_spare,
+    ];
     out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
     out.put_u8(load.condition as u8);
     out.put_varint(load.sessions);
     out.put_varint(load.shards);
     out.put_varint(load.session_limit);
     out.put_varint(load.capacity);
-    out.put_varint(load.mean_sessions);
-    out.put_u8(load.mean_busy_percent);
+    out.put_varint(load.lateness.0);
+    out.put_varint(load.on_time_limit.map_or(0, |it| it.min(HIGHEST_LIMIT) + 1));
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
     out.put_u8(load.is_losing.into());
@@ -237,7 +250,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
     let flags = reader.u8()?;
-    let [lacks_date, is_drained, is_patching, is_saving, has_slow_disk] =
+    let [lacks_date, is_drained, is_patching, is_saving, has_slow_disk, lacks_room, is_spare] =
         std::array::from_fn(|bit| flags >> bit & 1 == 1);
     Ok(Load {
         condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
@@ -245,8 +258,8 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         shards: reader.varint()?,
         session_limit: reader.varint()?,
         capacity: reader.varint()?,
-        mean_sessions: reader.varint()?,
-        mean_busy_percent: reader.u8()?,
+        lateness: Parts(reader.varint()?),
+        on_time_limit: reader.varint::<u32>()?.checked_sub(1),
         level: reader.u8()?,
         calm: reader.bool()?,
         is_losing: reader.bool()?,
@@ -271,6 +284,8 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         is_patching,
         is_saving,
         has_slow_disk,
+        lacks_room,
+        is_spare,
     })
 }
 

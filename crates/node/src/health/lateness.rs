@@ -29,6 +29,9 @@ const BURST: Duration = Duration::from_millis(2);
 const NOTICEABLE: Duration = Duration::from_millis(7);
 /// About as long as the backlog of a stall takes to drain.
 const MEMORY: Duration = Duration::from_millis(100);
+/// A handover pauses its players for less than the first. An heir is over its extra work within the second.
+const FAILOVER: Duration = Duration::from_millis(150);
+const REPLAYS_WITHIN: Duration = Duration::from_secs(2);
 /// The share that is published is of this many periods, the present one among them.
 const PERIODS: usize = 10;
 const PERIOD: Duration = Duration::from_millis(500);
@@ -145,6 +148,8 @@ pub(crate) struct Lateness {
     periods: [Tally; PERIODS],
     period_began: Time,
     total: Tally,
+    /// The total when [`Lateness::take_own_share`] was last called.
+    taken: Tally,
     /// The longest recent pause of a shard that this worker took over, and when that ended.
     takeover: (Duration, Time),
 }
@@ -230,6 +235,18 @@ impl Lateness {
         counters.late_inputs = self.total.late.map(|_, late| late as u64);
         counters.due_inputs = self.total.all as u64;
         Punctuality::of_counts(&recent.late, recent.all)
+    }
+
+    /// The share of the inputs since the last call that would have been on time at a better worker. Those that
+    /// wait for an heir's replays are left out, and so are those on a link that is only long.
+    pub fn take_own_share(&mut self, now: Time) -> f32 {
+        let (before, total) = (std::mem::replace(&mut self.taken, self.total), self.total);
+        let late = |cause| total.late[cause] - before.late[cause];
+        let is_short = f64::from(u8::from(self.circumstances.is_short_of_network));
+        let own =
+            late(LateCause::Stalled) + late(LateCause::Behind) + is_short * late(LateCause::Link);
+        let is_heir = self.takeover.0 > FAILOVER && now - self.takeover.1 < REPLAYS_WITHIN;
+        if is_heir { 0.0 } else { (own / (total.all - before.all).max(1.0)) as f32 }
     }
 
     fn note_troubles(&mut self, now: Time, pass: &PassFacts, inputs: u64) {

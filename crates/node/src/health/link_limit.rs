@@ -2,7 +2,8 @@
 //!
 //! A link gives no sign of its size until it is full. So the worker remembers the load at which the
 //! link last filled, but only if more players filled it. A link that fills under a steady load has
-//! a fault, which says nothing of the room that there will be once it is over.
+//! a fault, which says nothing of the room that there will be once it is over. A fault can
+//! also begin while players join, so a limit is remembered for long only once it has been met twice.
 //!
 //! By then some players too many are in, and nobody is sent out again. A level that fell whenever the
 //! queue was empty would make them all late by turns, so it is held where inputs are still on time.
@@ -13,19 +14,24 @@ use surefoot_game::Time;
 
 use crate::gossip::ClusterView;
 use crate::time::interval::Interval;
-use crate::tuning::{LINK_LIMIT_MEMORY, REFUSING_LEVEL, TIMELY_LEVEL, TOP_LEVEL};
+use crate::tuning::{LINK_LIMIT_MEMORY, REFUSING_LEVEL, TARGET_DELAY, TIMELY_LEVEL, TOP_LEVEL};
 
 /// The players count as having grown if they are this many times as many as one or two of these periods ago.
 const GROWTH: f64 = 1.02;
 const GROWTH_PERIOD: Duration = Duration::from_millis(500);
 /// Slower growth shows against the last time that the link filled, if that was within this.
 const REFILLS_WITHIN: Duration = Duration::from_secs(10);
+/// A link that is too narrow is full again within this. One that only held packets up for a moment is not.
+const RELAPSES_WITHIN: Duration = Duration::from_secs(3);
+/// A limit that has been met only once is dropped when the link has been clear for this long.
+const DOUBTED_AFTER: Duration = Duration::from_secs(2);
+/// A try ends as soon as it makes this much of a queue, before any input is late.
+const FILLING_DELAY: Duration = Duration::from_millis(2);
 /// These count intervals. A new level takes so many to reach the clients and to empty the queue.
 const SETTLES_WITHIN: u32 = 6;
-/// The level is held for this long before the link is tried again, and for the longer time once a try has
-/// failed, since that makes inputs late for half a second.
+/// The level is held for this long before the link is tried again, and for the longer time once a try has failed.
 const FIRST_HOLD: u32 = 30;
-const LATER_HOLD: u32 = 300;
+const LATER_HOLD: u32 = 70;
 /// A try lowers the level by one in so many, so that it overruns the link only a little.
 const TRY_STEP: u32 = 5;
 
@@ -42,6 +48,13 @@ pub(crate) struct FleetLoad {
 pub(super) struct LinkLimit {
     /// The sessions of the mean worker when the link last filled, and until when that is remembered.
     known: Option<(u32, Time)>,
+    /// Until when a limit that is found counts as met twice, and whether the known one does.
+    dropped_until: Time,
+    is_confirmed: bool,
+    /// Until when it must fill again, for more players to be taken as the cause.
+    suspected_until: Time,
+    /// When it last was anything but clear.
+    unclear_at: Time,
     /// The players of the mean shard at the starts of this period and the last, and when the link last filled.
     earlier: [f64; 2],
     period: Interval,
@@ -60,7 +73,7 @@ impl FleetLoad {
         FleetLoad {
             per_shard: sessions / shards.max(1.0),
             per_worker: view.mean_sessions(),
-            is_calm: loads().all(|it| it.calm),
+            is_calm: view.is_calm(),
         }
     }
 }
@@ -70,20 +83,22 @@ impl LinkLimit {
         self.known.map(|(sessions, _)| sessions)
     }
 
-    /// The level that follows `level`, after an interval in which the link `is_full` or not. `None`
-    /// leaves that to the controller's usual rule.
+    /// The level that follows `level`, after an interval in which datagrams queued for `delay`, or a policer
+    /// was overrun. `None` leaves that to the controller's usual rule.
     pub fn level(
         &mut self,
         (now, load): (Time, FleetLoad),
         level: u8,
-        is_full: bool,
+        (delay, is_overrun): (Duration, bool),
     ) -> Option<u8> {
-        let has_filled = is_full && level < TIMELY_LEVEL;
+        let is_full = delay > TARGET_DELAY || is_overrun;
+        let is_try = self.known.is_some() && self.hold > 0 && self.clear_for >= self.hold;
+        let has_filled = (is_full || is_try && delay > FILLING_DELAY) && level < TIMELY_LEVEL;
         if has_filled {
-            self.note_filled(now, load);
+            self.note_filled(now, load, is_overrun);
         }
         self.filled_for = if has_filled { 0 } else { self.filled_for.saturating_add(1) };
-        self.clear_for = if is_full { 0 } else { self.clear_for.saturating_add(1) };
+        self.clear_for = if is_full || has_filled { 0 } else { self.clear_for.saturating_add(1) };
         // If the top level is needed, nobody is on time anyway, and the cause may well be a passing fault.
         if self.known.is_none() || level == TOP_LEVEL {
             self.hold = 0;
@@ -100,14 +115,17 @@ impl LinkLimit {
         }
     }
 
-    fn note_filled(&mut self, now: Time, load: FleetLoad) {
+    fn note_filled(&mut self, now: Time, load: FleetLoad, is_overrun: bool) {
         let last = self.filled.replace((load.per_shard, now));
         let last = last.filter(|(_, at)| now - *at < REFILLS_WITHIN).map_or(f64::MAX, |it| it.0);
-        if self.known.is_some() || load.per_shard > GROWTH * self.earlier[1].min(last) {
-            self.known = Some((
-                load.per_worker.min(self.sessions().unwrap_or(u32::MAX)),
-                now + LINK_LIMIT_MEMORY,
-            ));
+        let has_grown = load.per_shard > GROWTH * self.earlier[1].min(last);
+        let is_relapse = self.clear_for > 0 && now < self.suspected_until;
+        if self.known.is_some() || is_relapse || has_grown && is_overrun {
+            self.is_confirmed = self.known.map_or(now < self.dropped_until, |_| self.is_confirmed);
+            let sessions = load.per_worker.min(self.sessions().unwrap_or(u32::MAX));
+            self.known = Some((sessions, now + LINK_LIMIT_MEMORY));
+        } else if has_grown {
+            self.suspected_until = now + RELAPSES_WITHIN;
         }
     }
 
@@ -117,8 +135,13 @@ impl LinkLimit {
         if self.period.fire(now, GROWTH_PERIOD) {
             self.earlier = [load.per_shard, self.earlier[0]];
         }
-        self.known.take_if(|(sessions, until)| {
-            now > *until || is_clear && load.is_calm && load.per_worker >= *sessions
-        });
+        let is_clear = is_clear && load.is_calm;
+        self.unclear_at = if is_clear { self.unclear_at } else { now };
+        self.known
+            .take_if(|(sessions, until)| now > *until || is_clear && load.per_worker >= *sessions);
+        let is_doubted = !self.is_confirmed && now - self.unclear_at > DOUBTED_AFTER;
+        if let Some((_, until)) = self.known.take_if(|_| is_doubted) {
+            self.dropped_until = until;
+        }
     }
 }

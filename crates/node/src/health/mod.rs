@@ -7,6 +7,7 @@ pub mod fitness;
 pub mod lateness;
 pub mod link_limit;
 pub mod loss_watch;
+pub mod on_time_limit;
 pub mod outlier;
 pub mod pressure;
 mod reserve;

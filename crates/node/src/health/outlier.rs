@@ -14,7 +14,7 @@ use super::store_watch::RECONNECTED_WITHIN;
 use crate::gossip::ClusterView;
 use crate::rank::Rank;
 use crate::status::{Condition, Load};
-use crate::tuning::{FIRST_EJECTION, GOSSIP_SPREADS_WITHIN, REFUSING_LEVEL};
+use crate::tuning::{FIRST_PROBATION, GOSSIP_SPREADS_WITHIN, REFUSING_LEVEL};
 
 /// To step aside again within this, after coming back, is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
@@ -28,8 +28,6 @@ pub(crate) enum Cause {
     Loss,
     /// Most of its players have been carried for a while.
     Players,
-    /// It is far behind, though it has slowed its players down as far as it can, or its links lag.
-    Slowness,
     /// It cannot use the player store.
     Store,
     /// The store confirms the others' writes, and not its own.
@@ -40,6 +38,8 @@ pub(crate) enum Cause {
     Disk,
     /// Its disk makes every reply late.
     SlowDisk,
+    /// It would make even a few players late.
+    Lateness,
     /// It has heard no server outside its failure domain.
     Isolation,
 }
@@ -53,16 +53,16 @@ impl Cause {
         match self {
             // Loss that strikes everyone shows on some links sooner than on others.
             Cause::Loss => Terms(Condition::LosingPackets, ms(300), ms(2_000)),
-            // Only players can show whether these two have ended, and a try may cost them a pause.
-            Cause::Players => Terms(Condition::CutOffFromPlayers, none, FIRST_EJECTION),
-            Cause::Slowness => Terms(Condition::Ejected, none, FIRST_EJECTION),
+            // Only players can show whether this has ended, and a try may cost them a pause.
+            Cause::Players => Terms(Condition::CutOffFromPlayers, none, FIRST_PROBATION),
             Cause::Store => Terms(Condition::CutOffFromStore, GOSSIP_SPREADS_WITHIN, none),
             // Only a replica writes, so these too can be seen to have ended only by another try.
             // After an outage of everybody's, some connect again sooner than others.
-            Cause::Saving => Terms(Condition::CutOffFromStore, RECONNECTED_WITHIN, FIRST_EJECTION),
-            Cause::SlowDisk => Terms(Condition::SlowDisk, ms(1_500), FIRST_EJECTION),
+            Cause::Saving => Terms(Condition::CutOffFromStore, RECONNECTED_WITHIN, FIRST_PROBATION),
+            Cause::SlowDisk => Terms(Condition::SlowDisk, ms(1_500), FIRST_PROBATION),
             Cause::Rules => Terms(Condition::OtherRules, none, none),
             Cause::Disk => Terms(Condition::DiskOnProbation, none, ms(5_000)),
+            Cause::Lateness => Terms(Condition::Ejected, none, none),
             Cause::Isolation => Terms(Condition::Reconnected, none, ms(5_000)),
         }
     }
@@ -135,7 +135,7 @@ impl OutlierPolicy {
     }
 
     fn begin(&mut self, now: Time) {
-        self.may_be_recalled = self.recalled_at.is_none_or(|at| now - at > FIRST_EJECTION);
+        self.may_be_recalled = self.recalled_at.is_none_or(|at| now - at > FIRST_PROBATION);
         let is_relapse = self.was_aside_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
         self.relapses = if is_relapse { MOST_DOUBLINGS.min(self.relapses + 1) } else { 0 };
     }

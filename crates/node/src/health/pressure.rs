@@ -30,8 +30,6 @@ pub(crate) struct Pressure {
     pub link_limit: Option<u32>,
     pub cpu: Strain,
     pub network: Strain,
-    /// Whether cutting back has failed to give its players a timely game, for a second or more.
-    pub is_failing: bool,
 }
 
 /// What a worker does about its [`Pressure`].
@@ -58,14 +56,12 @@ pub(crate) struct Reactions {
     pub spares_policer: bool,
     /// Whether background work waits for its players' packets. In an overload it would wait for ever.
     pub awaits_spare_time: bool,
-    /// Whether it gives its shards away, provided that the rest of the fleet is calm.
-    pub steps_aside: bool,
 }
 
 impl Pressure {
     /// The table.
     pub fn reactions(self) -> Reactions {
-        let Pressure { level, excess, cpu, network, is_failing, link_limit } = self;
+        let Pressure { level, excess, cpu, network, link_limit } = self;
         Reactions {
             slowdown: level.saturating_sub(REFUSING_LEVEL),
             playing_share: 1.0 - excess,
@@ -78,7 +74,6 @@ impl Pressure {
             may_skip_followers: excess == 0.0,
             spares_policer: link_limit.is_some() && level > REFUSING_LEVEL,
             awaits_spare_time: level == 0,
-            steps_aside: is_failing,
         }
     }
 }

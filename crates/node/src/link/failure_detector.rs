@@ -33,6 +33,10 @@ pub(super) struct FailureDetector {
     rtt: RttEstimator,
     /// The last round trip that was measured.
     pub latest_round_trip: Duration,
+    /// When a datagram left that has yet to be echoed, and the longest round trip of this interval. An echo
+    /// names only the newest datagram, so it alone would not show that a link has held earlier ones up.
+    unechoed_at: Option<Time>,
+    longest_round_trip: Option<Duration>,
     /// Since when every round trip has been too long to play by, and whether that has lasted.
     late_since: Option<Time>,
     pub lags: bool,
@@ -141,8 +145,14 @@ impl FailureDetector {
     }
 
     #[inline]
-    pub fn note_sent(&mut self) {
+    pub fn note_sent(&mut self, now: Time) {
+        self.unechoed_at.get_or_insert(now);
         (self.owes_echo, self.is_check_due) = (false, false);
+    }
+
+    /// By how much the longest round trip since the last call exceeded the least ever, if the peer was heard.
+    pub fn take_hold_up(&mut self) -> Option<Duration> {
+        Some(self.longest_round_trip.take()?.saturating_sub(self.rtt.least()))
     }
 
     /// For a new echo, returns how long it spent in queues.
@@ -151,6 +161,8 @@ impl FailureDetector {
         self.their_time = Some((preamble.time, now));
         self.owes_echo |= preamble.flags & ASKS_ECHO != 0;
         let Echo { time, held } = preamble.echo?;
+        self.unechoed_at.take_if(|at| time.wrapping_sub(at.micros() as u32) as i32 >= 0);
+        self.longest_round_trip = self.longest_round_trip.max(self.unechoed_at.map(|at| now - at));
         if self.our_time.replace(time) == Some(time) || held >= OLDEST_ECHO {
             return None;
         }
@@ -158,6 +170,7 @@ impl FailureDetector {
         self.reached_at = Time(now.0.saturating_sub(held.as_nanos() as u64));
         let age = Duration::from_micros((now.micros() as u32).wrapping_sub(time).into());
         self.latest_round_trip = age.saturating_sub(held).min(OLDEST_ECHO);
+        self.longest_round_trip = self.longest_round_trip.max(Some(self.latest_round_trip));
         let is_late = self.latest_round_trip > LAGGING_ROUND_TRIP;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         self.lags = self.late_since.is_some_and(|since| now - since > LAG_SHOWS_WITHIN);

@@ -70,8 +70,13 @@ impl RttEstimator {
         (self.raised, self.longer_path) = (None, Duration::ZERO);
     }
 
+    /// The least round trip of the last five or ten minutes.
+    pub fn least(&self) -> Duration {
+        self.least.map_or(Duration::ZERO, |[newer, older]| newer.min(older))
+    }
+
     fn base(&self) -> Duration {
-        self.least.map_or(Duration::ZERO, |[newer, older]| newer.min(older)).max(self.longer_path)
+        self.least().max(self.longer_path)
     }
 
     pub fn smoothed(&self) -> Duration {

@@ -9,10 +9,12 @@ use super::shards::Shards;
 use crate::context::Context;
 use crate::counters::{Count, Suspicion};
 use crate::gossip::{IdSet, Trouble};
+use crate::health::controller::Sample;
 use crate::health::fitness::Fitness;
 use crate::health::lateness::{self, Circumstances};
 use crate::health::link_limit::FleetLoad;
 use crate::health::loss_watch;
+use crate::health::on_time_limit::Late;
 use crate::health::outlier::Cause;
 use crate::health::vitals::Census;
 use crate::map::Placement;
@@ -20,7 +22,10 @@ use crate::placement;
 use crate::settings::Saved;
 use crate::status::{Condition, Load, StoreHealth};
 use crate::time::interval::Interval;
-use crate::tuning::{INTERVAL, LEVELS_PER_TICK, TARGET_DELAY};
+use crate::tuning::{COMFORTABLE_PERCENT, INTERVAL, LATE_FROM, LEVELS_PER_TICK, TARGET_DELAY};
+
+/// A late worker keeps its links to so many others watched.
+const PROBED: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Control {
@@ -219,6 +224,12 @@ fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
     let (cluster, mine) = ((cx.gossip.view(), &cx.env.settings), (&cx.vitals.load, &cx.copyset));
     let plan = placement::plan(cx.env.now, cluster, mine, &led);
     cx.copyset = plan.copyset;
+    let is_handing_over = led.iter().any(|it| it.handover.is_some());
+    let vitals = &mut cx.vitals;
+    let lacks_room = vitals.on_time_limit.lacks_room(cx.env.now, &vitals.load, is_handing_over);
+    if !std::mem::replace(&mut vitals.load.lacks_room, lacks_room) && lacks_room {
+        tracing::warn!(worker = %cx.env.me.worker, "no other server has room for this late worker's players");
+    }
     for (shard, followers) in plan.followers {
         if let Some(target) = shards[usize::from(shard.0)].target_mut() {
             target.followers = followers;
@@ -259,6 +270,37 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let play = (resident, cx.vitals.reactions.playing_share);
     cx.budget.copies.end_interval(play, is_quick, may_balance);
     publish_lateness(cx, sessions, link_delay);
+    if cx.env.settings.balances_players {
+        review_on_time_limit(cx, &sample);
+    }
+}
+
+fn review_on_time_limit<G: Game>(cx: &mut Context<G>, sample: &Sample) {
+    let (now, view, vitals) = (cx.env.now, cx.gossip.view(), &mut cx.vitals);
+    let share = |time: Duration| time.div_duration_f32(sample.span.max(INTERVAL)).min(1.0);
+    let (on_links, judges_links) = (cx.io.links.take_hold_up(now), view.is_half_playing());
+    let on_links =
+        if cx.io.links.lags_alone(now) { Duration::MAX } else { on_links * judges_links.into() };
+    let held_up = share(sample.stalled.max(on_links.saturating_sub(LATE_FROM)));
+    // Only a worker that is short of something makes inputs late by having many. Any other's would be as late elsewhere.
+    let is_short =
+        !vitals.reactions.is_calm || u32::from(vitals.load.busy_percent) > COMFORTABLE_PERCENT;
+    let counts = is_short && (judges_links || vitals.reactions.may_send_more);
+    let of_inputs = vitals.lateness.take_own_share(now) * f32::from(u8::from(counts));
+    let all = held_up.max(share(sample.behind)).max(of_inputs);
+    vitals.on_time_limit.measure(sample.span, Late { held_up, all });
+    let before = vitals.load.on_time_limit;
+    vitals.on_time_limit.review(now, &mut vitals.load, view, !vitals.reactions.may_send_more);
+    let Load { on_time_limit, lateness, .. } = vitals.load;
+    if on_time_limit.unwrap_or(u32::MAX) < before.unwrap_or(u32::MAX) {
+        let (late_share, usual) = (lateness.share(), view.usual_lateness().share());
+        tracing::warn!(worker = %cx.env.me.worker, late_share, usual, on_time_limit, "this worker is later than the others");
+    }
+    // It may soon follow nothing, and then nothing else would show whether its link has recovered.
+    if on_time_limit.is_some() {
+        let others = view.fit_elsewhere().filter(|(it, _)| !view.is_near(it.worker.server));
+        others.take(PROBED).for_each(|(peer, _)| cx.io.links.watch(now, *peer));
+    }
 }
 
 fn publish_lateness<G: Game>(cx: &mut Context<G>, sessions: u32, link_delay: Duration) {

@@ -29,7 +29,9 @@ struct Watched {
 
 impl Watched {
     fn new(saved: Saved) -> Watched {
-        let mut cluster = Cluster::new(Settings { saved, ..Settings::default() });
+        // The leader must keep its players, to be compared with them.
+        let mut cluster =
+            Cluster::new(Settings { saved, balances_players: false, ..Settings::default() });
         cluster.players.extend((2..PLAYERS).map(|number| Player::new(cluster.now, number)));
         cluster.run_spaced(250, STEP);
         // Logins are answered together. After this, four players' ticks fall in each millisecond.

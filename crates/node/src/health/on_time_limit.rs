@@ -1,0 +1,191 @@
+//! How many sessions this worker may lead, so that they are answered on time.
+//!
+//! One measure decides that: the share of its time in which it makes an input late. It needs no player,
+//! so a worker that leads nothing can show that it has recovered. It counts only beside the other
+//! servers', so a trouble that all share moves nothing. See journal/decisions/bad-machines.md.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::gossip::ClusterView;
+use crate::punctuality::Parts;
+use crate::status::Load;
+use crate::tuning::*;
+
+/// These count intervals. The measure is of the first, without its worst stretch of the second: one
+/// stall and its backlog say nothing of the next seconds.
+const JUDGED: usize = 50;
+const FORGIVEN: usize = 10;
+/// A worker that has led nobody must have been on time for the first, since stalls come at random. The
+/// second is enough for one that leads players, or if another's players have nowhere to go.
+const PROOF: usize = 70;
+const SHORT_PROOF: usize = 20;
+/// A worker is late alone if it is this many times as late as the others, and by this share more.
+const TIMES_THE_USUAL: f32 = 2.0;
+const MARGIN: f32 = 0.005;
+/// The margin of one without players, and of one whose lateness may be only a burst of work.
+const CLEAR_MARGIN: f32 = 0.05;
+const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
+/// It is on time again within this share of the others.
+const RECOVERED_MARGIN: f32 = 0.001;
+/// A stall's backlog can make this many times as many inputs late as the stall itself.
+const BACKLOG_FACTOR: f32 = 5.0;
+/// After players have left, their worker takes this long to stop slowing the rest down.
+const SETTLES_WITHIN: Duration = Duration::from_millis(1_500);
+/// To be late again within this, after the limit rose, shows that only players bring the trouble out.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
+const MOST_DOUBLINGS: u32 = 3;
+/// A limit is not halved to less than one part in so many of the mean worker's sessions.
+const LEAST_PART: u32 = 5;
+/// One move takes less than this.
+const MOVES_WITHIN: Duration = Duration::from_secs(2);
+
+/// The shares of one interval in which this worker made an input late.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Late {
+    /// Because it did not run, or its link held packets up. Fewer players would not mend that.
+    pub held_up: f32,
+    /// For any cause of its own.
+    pub all: f32,
+}
+
+#[derive(Default)]
+pub(crate) struct OnTimeLimit {
+    /// The newest first.
+    history: VecDeque<Late>,
+    limit: Option<u32>,
+    /// What came before this was the lateness of players who have left.
+    judged_from: Time,
+    late_since: Option<Time>,
+    raised_at: Option<Time>,
+    relapses: u32,
+    held_until: Time,
+    /// When it last had no players too many, or was handing some over.
+    unstuck_at: Time,
+    /// Whether it would lower its limit, if the others were calm.
+    is_held_back: bool,
+    /// Whether it is later than the other servers, whatever it has done about that.
+    pub is_late_alone: bool,
+}
+
+impl OnTimeLimit {
+    /// Takes in an interval that lasted for `span`. A long stop counts as a short one.
+    pub fn measure(&mut self, span: Duration, late: Late) {
+        let intervals = (span.div_duration_f32(INTERVAL).round() as usize).clamp(1, 3);
+        (0..intervals).for_each(|_| self.history.push_front(late));
+        self.history.truncate(PROOF);
+    }
+
+    /// Fills in what the measure says of a worker with this `load`.
+    pub fn review(
+        &mut self,
+        now: Time,
+        load: &mut Load,
+        view: &ClusterView,
+        is_short_of_network: bool,
+    ) {
+        let most = TIMES_THE_USUAL * view.usual_lateness().share();
+        self.is_late_alone = self.lasting(JUDGED, |it| it.all) > most + MARGIN;
+        self.late_since = self.is_late_alone.then(|| self.late_since.unwrap_or(now));
+        if load.is_over_on_time_limit() && load.sessions > 0 {
+            self.judged_from = now + SETTLES_WITHIN;
+        }
+        let most = most + if load.sessions > 0 { MARGIN } else { CLEAR_MARGIN };
+        let is_late_now = self.mean(1) > most;
+        let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now);
+        // A shortage may be everybody's, and only show here first. A link's room shows even less than a core's.
+        let others_have_room = match wanted {
+            Some(0) if !is_short_of_network => view.is_half_calm(),
+            _ => view.is_calm(),
+        };
+        self.is_held_back = self.is_late_alone && !others_have_room;
+        match wanted {
+            // The others may need what room this worker has.
+            _ if !view.is_half_calm() => _ = self.limit.take_if(|_| !is_late_now),
+            Some(limit) if others_have_room => self.lower(now, limit, view),
+            Some(_) => {}
+            None => self.raise(now, load, view),
+        }
+        (load.lateness, load.on_time_limit) = (Parts::of(self.mean(JUDGED)), self.limit);
+    }
+
+    /// The limit that would mend its lateness, if it has over the `most` that it may have.
+    fn wanted(&self, now: Time, most: f32, load: &Load, view: &ClusterView) -> Option<u32> {
+        let fresh = (now - self.judged_from).div_duration_f32(INTERVAL) as usize;
+        let (all, held_up) =
+            (self.lasting(fresh, |it| it.all), self.lasting(JUDGED, |it| it.held_up));
+        if held_up > most && (self.limit.is_some() || BACKLOG_FACTOR * held_up >= all) {
+            return Some(0);
+        }
+        let has_lasted = self.late_since.is_some_and(|since| now - since > BURST_ENDS_WITHIN);
+        let half = load.sessions / 2;
+        let can_halve = load.shards > 1 && half >= view.mean_sessions() / LEAST_PART;
+        (all > most + if has_lasted { 0.0 } else { CLEAR_MARGIN }).then_some(if can_halve {
+            half
+        } else {
+            0
+        })
+    }
+
+    fn raise(&mut self, now: Time, load: &Load, view: &ClusterView) {
+        let Some(limit) = self.limit.filter(|_| now >= self.held_until) else { return };
+        let is_awaited = view.alive().any(|(peer, it)| it.lacks_room && peer != view.me());
+        let proof = if limit > 0 || is_awaited { SHORT_PROOF } else { PROOF };
+        let affordable = affordable(load, view);
+        if self.mean(proof) <= view.usual_lateness().share() + RECOVERED_MARGIN
+            && affordable > limit
+        {
+            self.limit = (affordable < view.mean_sessions()).then_some(affordable);
+            self.raised_at = Some(now);
+        }
+    }
+
+    /// Returns whether it has players too many, and nobody has taken any for a while.
+    pub fn lacks_room(&mut self, now: Time, load: &Load, is_handing_over: bool) -> bool {
+        let has_too_many = self.is_held_back || load.is_over_on_time_limit();
+        if is_handing_over || !has_too_many || load.sessions == 0 {
+            self.unstuck_at = now;
+        }
+        now - self.unstuck_at > MOVES_WITHIN
+    }
+
+    fn lower(&mut self, now: Time, limit: u32, view: &ClusterView) {
+        let limited = view.alive().filter(|(_, it)| it.on_time_limit.is_some()).count();
+        if self.limit.map_or(2 * limited >= view.alive().count(), |old| old <= limit) {
+            return;
+        }
+        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) {
+            self.held_until = now + RELAPSE_PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
+            self.relapses += 1;
+        } else if self.limit.is_none() {
+            self.relapses = 0;
+        }
+        (self.limit, self.judged_from) = (Some(limit), now + SETTLES_WITHIN);
+    }
+
+    fn mean(&self, intervals: usize) -> f32 {
+        self.history.iter().take(intervals).map(|it| it.all).sum::<f32>() / intervals as f32
+    }
+
+    /// The measure, of the latest `intervals` alone.
+    fn lasting(&self, intervals: usize, of: fn(&Late) -> f32) -> f32 {
+        let shares = Vec::from_iter(self.history.iter().take(intervals.min(JUDGED)).map(of));
+        let sum = |shares: &[f32]| shares.iter().sum::<f32>();
+        let worst = shares.windows(FORGIVEN).map(sum).reduce(f32::max);
+        worst.map_or(0.0, |worst| (sum(&shares) - worst) / JUDGED as f32)
+    }
+}
+
+/// How many sessions would make it as busy as the others, or comfortably so. Its fixed costs count
+/// as its sessions', so this errs low, and rises as they come. Without any, they may cost it double.
+fn affordable(load: &Load, view: &ClusterView) -> u32 {
+    let others = || view.fit_elsewhere().map(|(_, it)| u32::from(it.busy_percent));
+    let usual = (others().sum::<u32>() / others().count().max(1) as u32).max(1);
+    let (wanted, busy) = (usual.max(COMFORTABLE_PERCENT), u32::from(load.busy_percent));
+    match load.sessions {
+        0 => (view.mean_sessions() + 1) * wanted.saturating_sub(busy) / (2 * usual),
+        sessions => sessions * wanted / busy.max(1),
+    }
+}
