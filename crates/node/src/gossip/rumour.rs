@@ -220,6 +220,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
         load.has_slow_disk,
         load.lacks_room,
         load.is_spare,
+        load.on_time_limit.is_some(),
     ];
     out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
     out.put_u8(load.condition as u8);
@@ -228,7 +229,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_varint(load.session_limit);
     out.put_varint(load.capacity);
     out.put_varint(load.lateness.0);
-    out.put_varint(load.on_time_limit.map_or(0, |it| it.min(HIGHEST_LIMIT) + 1));
+    load.on_time_limit.inspect(|it| out.put_varint(HIGHEST_LIMIT.min(*it)));
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
     out.put_u8(load.is_losing.into());
@@ -250,8 +251,16 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
     let flags = reader.u8()?;
-    let [lacks_date, is_drained, is_patching, is_saving, has_slow_disk, lacks_room, is_spare] =
-        std::array::from_fn(|bit| flags >> bit & 1 == 1);
+    let [
+        lacks_date,
+        is_drained,
+        is_patching,
+        is_saving,
+        has_slow_disk,
+        lacks_room,
+        is_spare,
+        is_limited,
+    ] = std::array::from_fn(|bit| flags >> bit & 1 == 1);
     Ok(Load {
         condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         sessions: reader.varint()?,
@@ -259,7 +268,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         session_limit: reader.varint()?,
         capacity: reader.varint()?,
         lateness: Parts(reader.varint()?),
-        on_time_limit: reader.varint::<u32>()?.checked_sub(1),
+        on_time_limit: is_limited.then(|| reader.varint()).transpose()?,
         level: reader.u8()?,
         calm: reader.bool()?,
         is_losing: reader.bool()?,
