@@ -9,19 +9,19 @@ const PARTS: f64 = 10_000.0;
 /// Promise T1 allows one late input in a hundred.
 const MOST_LATE_PARTS: u16 = 100;
 
-/// A share, in ten thousandths.
+/// A share in one byte. That is its square root, so small shares are the most exact.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Parts(pub u16);
+pub struct LateShare(pub u8);
 
-impl Parts {
+impl LateShare {
     /// The nearest to `share`.
-    pub fn of(share: f32) -> Parts {
-        Parts((f64::from(share).clamp(0.0, 1.0) * PARTS).round() as u16)
+    pub fn of(share: f32) -> LateShare {
+        LateShare((share.clamp(0.0, 1.0).sqrt() * 255.0).round() as u8)
     }
 
     /// From 0 to 1.
     pub fn share(self) -> f32 {
-        (f64::from(self.0) / PARTS) as f32
+        (f32::from(self.0) / 255.0).powi(2)
     }
 }
 

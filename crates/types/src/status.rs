@@ -6,7 +6,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use crate::events::EventBacklog;
 use crate::map::{Member, Placement, ServerId, WorkerId};
-use crate::punctuality::{Parts, Punctuality};
+use crate::punctuality::{LateShare, Punctuality};
 
 /// Every server and every shard. Figures for other workers come by gossip, and lag a little.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub struct Load {
     pub punctuality: Punctuality,
     /// The share of its last five seconds in which it made an input late, or would have if it had players.
     #[serde(skip)]
-    pub lateness: Parts,
+    pub lateness: LateShare,
     /// The most sessions that it may lead, if it has been later than the other servers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub on_time_limit: Option<u32>,

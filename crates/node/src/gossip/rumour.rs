@@ -12,17 +12,15 @@ use super::trouble::Trouble;
 use crate::events::EventBacklog;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
-use crate::punctuality::{LateCause, Parts, Punctuality};
+use crate::punctuality::{LateCause, LateShare, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
 const MAX_TOLD_BYTES: usize = 138;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
-/// No worker carries so many sessions, and the number takes three bytes.
-const HIGHEST_LIMIT: u32 = 2_000_000;
-/// Its lateness is news once that has changed by half, and by so many parts.
-const LATENESS_PRECISION: u16 = 10;
+/// Its lateness is news once that has changed by about half, and by so many steps.
+const LATENESS_PRECISION: u8 = 4;
 
 pub(super) struct Rumour {
     pub peer: Peer,
@@ -145,7 +143,7 @@ fn is_drift(old: &Load, new: &Load) -> bool {
         sessions: 0,
         session_limit: 0,
         capacity: 0,
-        lateness: Parts(0),
+        lateness: LateShare(0),
         on_time_limit: load.on_time_limit.map(|it| it.min(1)),
         busy_percent: 0,
         punctuality: Punctuality::default(),
@@ -159,7 +157,7 @@ fn is_drift(old: &Load, new: &Load) -> bool {
     rest(old) == rest(new)
         && old.punctuality.breach() == new.punctuality.breach()
         && is_as_late
-        && old.lateness.0.abs_diff(new.lateness.0) <= (old.lateness.0 / 2).max(LATENESS_PRECISION)
+        && old.lateness.0.abs_diff(new.lateness.0) <= (old.lateness.0 / 4).max(LATENESS_PRECISION)
         && old.on_time_limit >= new.on_time_limit.map(|it| it - it / 8)
         && old.sessions.abs_diff(new.sessions) <= old.sessions / SESSIONS_PRECISION
 }
@@ -228,8 +226,8 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_varint(load.shards);
     out.put_varint(load.session_limit);
     out.put_varint(load.capacity);
-    out.put_varint(load.lateness.0);
-    load.on_time_limit.inspect(|it| out.put_varint(HIGHEST_LIMIT.min(*it)));
+    out.put_u8(load.lateness.0);
+    load.on_time_limit.inspect(|it| out.put_varint(*it));
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
     out.put_u8(load.is_losing.into());
@@ -267,7 +265,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         shards: reader.varint()?,
         session_limit: reader.varint()?,
         capacity: reader.varint()?,
-        lateness: Parts(reader.varint()?),
+        lateness: LateShare(reader.u8()?),
         on_time_limit: is_limited.then(|| reader.varint()).transpose()?,
         level: reader.u8()?,
         calm: reader.bool()?,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 use crate::gossip::ClusterView;
-use crate::punctuality::Parts;
+use crate::punctuality::LateShare;
 use crate::status::Load;
 use crate::tuning::*;
 
@@ -108,7 +108,7 @@ impl OnTimeLimit {
             Some(_) => {}
             None => self.raise(now, load, view),
         }
-        (load.lateness, load.on_time_limit) = (Parts::of(self.mean(JUDGED)), self.limit);
+        (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
     }
 
     /// The limit that would mend its lateness, if it has over the `most` that it may have.
