@@ -1,7 +1,7 @@
 //! Rewinds, as a view server's API shows them.
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{Appearance, Presence, SessionId, Tick, WorldTime};
+use surefoot_game::{Appearance, Outfit, Presence, SessionId, Tick, WorldTime};
 use surefoot_view::Placed;
 use surefoot_wire::ShardId;
 use utoipa::ToSchema;
@@ -69,10 +69,18 @@ pub struct SavedPresence {
     #[serde(with = "const_hex::serde::no_prefix")]
     #[schema(value_type = String)]
     pub appearance: Appearance,
+    /// From the game's `outfit`, in hex. It is left out if it is all zeros.
+    #[serde(default, skip_serializing_if = "is_blank", with = "const_hex::serde::no_prefix")]
+    #[schema(value_type = String)]
+    pub outfit: Outfit,
     /// From the game's `visibility`.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub visibility: u64,
+}
+
+fn is_blank(outfit: &Outfit) -> bool {
+    *outfit == Outfit::default()
 }
 
 /// What came of one rewind of a batch.
@@ -90,10 +98,11 @@ pub struct RewindAnswer {
 
 impl From<Placed> for RewoundPlayer {
     fn from(Placed { position_mm, before, after }: Placed) -> RewoundPlayer {
-        let saved = |Presence { tick, position_mm, appearance, visibility, .. }| SavedPresence {
+        let saved = |Presence { tick, position_mm, appearance, outfit, visibility, .. }| SavedPresence {
             world_time: WorldTime(tick.0),
             position_mm,
             appearance,
+            outfit,
             visibility,
         };
         let session = before.session;
@@ -103,8 +112,8 @@ impl From<Placed> for RewoundPlayer {
 
 impl From<RewoundPlayer> for Placed {
     fn from(RewoundPlayer { session, position_mm, before, after }: RewoundPlayer) -> Placed {
-        let presence = |SavedPresence { world_time, position_mm, appearance, visibility }| {
-            Presence { session, tick: Tick(world_time.0), position_mm, appearance, visibility }
+        let presence = |SavedPresence { world_time, position_mm, appearance, outfit, visibility }| {
+            Presence { session, tick: Tick(world_time.0), position_mm, appearance, outfit, visibility }
         };
         Placed { position_mm, before: presence(before), after: after.map(presence) }
     }

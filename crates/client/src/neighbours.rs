@@ -3,16 +3,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use surefoot_game::{Appearance, LONGEST_LINE_TICKS, SessionId, TELEPORT_MM_PER_TICK, TICK, Time};
+use surefoot_game::{Appearance, LONGEST_LINE_TICKS, Outfit, SessionId, TELEPORT_MM_PER_TICK, TICK, Time};
 use surefoot_wire::view::{Sighting, View, ViewInterval};
 
-/// Two views at a view server's lowest rate, so that one lost view does not show.
-const BEHIND_TICKS: f64 = 22.0;
-/// A player has gone once so many views in a row lack it. By then its last steps have been drawn.
+/// A view server's lowest rate. A client that asks for less has chosen to see a lost view.
+const SLOWEST_VIEWS: Duration = Duration::from_millis(100);
+/// A player has gone once so many views in a row lack it, for so long. By then the last steps of a
+/// near one have been drawn, and a view server that is new to it has had time to find it.
 const GONE_AFTER_VIEWS: u8 = 3;
+const GONE_AFTER: Duration = Duration::from_millis(280);
 /// Longer than it takes to find another view server.
 const GONE_AFTER_SILENCE: Duration = Duration::from_millis(2_500);
 const SIGHTINGS_KEPT: usize = 32;
+/// The usual wait is judged by so many of the last.
+const WAITS: usize = 5;
+/// A player's pace is measured over this long, or over all that is kept.
+const PACE_OVER: Duration = Duration::from_secs(1);
+/// Playback makes up for an error of so many ticks by running at twice its pace.
+const CATCH_UP_TICKS: f64 = 30.0;
 
 /// A change in who is in view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +43,8 @@ pub struct Neighbour {
     pub position_mm: [f64; 3],
     /// From the later of the two.
     pub appearance: Appearance,
+    /// The same.
+    pub outfit: Outfit,
 }
 
 /// Give it each view from a [`Watcher`](crate::Watcher). Every frame, call
@@ -43,45 +53,73 @@ pub struct Neighbour {
 pub struct Neighbours {
     tracks: BTreeMap<SessionId, Track>,
     view_at: Time,
+    between_views: Waits,
     advanced_at: Time,
     interval: ViewInterval,
 }
 
 struct Track {
-    /// The newest first. Never empty.
-    sightings: VecDeque<Sighting>,
-    newest_at: Time,
+    /// The newest first, each with when it came. Never empty.
+    sightings: VecDeque<(Time, Sighting)>,
     /// How many ticks before the newest sighting the player is drawn.
     behind: f64,
+    between_sightings: Waits,
+    /// The running mean of how far a sighting comes from when its tick would say, in real ticks.
+    jitter: f64,
+    /// Its ticks for each of ours. An overloaded server slows its players' time.
+    pace: f64,
     views_missed: u8,
+    listed_at: Time,
+}
+
+/// The last few of some waits, in real ticks.
+#[derive(Default)]
+struct Waits {
+    last: [f32; WAITS],
+    count: usize,
+    /// The second longest, so that one loss or stall does not count.
+    usual: f64,
+}
+
+impl Waits {
+    fn add(&mut self, wait: Duration) {
+        self.last[self.count % WAITS] = wait.div_duration_f32(TICK);
+        self.count += 1;
+        let mut sorted = self.last;
+        sorted.sort_unstable_by(|a, b| b.total_cmp(a));
+        self.usual = sorted[usize::from(self.count > 2)].into();
+    }
 }
 
 impl Neighbours {
-    /// Says how seldom views come. Everybody is drawn so much later, and so still moves smoothly.
+    /// Says how seldom views were asked for, so that their silence is not taken for a failure.
     pub fn set_interval(&mut self, interval: ViewInterval) {
         self.interval = interval;
     }
 
     /// Takes in a view.
     pub fn handle_view(&mut self, now: Time, view: &View, mut report: impl FnMut(NeighbourEvent)) {
+        self.between_views.add((now - self.view_at).min(SLOWEST_VIEWS));
         self.view_at = now;
-        let delay = self.delay_ticks();
-        self.tracks.values_mut().for_each(|track| track.views_missed += 1);
         for &sighting in &view.neighbours {
             let track = self.tracks.entry(sighting.session).or_insert_with(|| {
                 report(NeighbourEvent::Came(sighting.session));
-                Track::new(now, sighting, delay)
+                Track::new(now, sighting)
             });
-            track.add(now, sighting, delay);
+            track.add(now, sighting);
         }
-        self.remove(|track| track.views_missed >= GONE_AFTER_VIEWS, report);
+        self.tracks.values_mut().for_each(|it| it.views_missed = it.views_missed.saturating_add(1));
+        for session in view.sessions() {
+            self.tracks.entry(session).and_modify(|it| (it.views_missed, it.listed_at) = (0, now));
+        }
+        self.remove(|it| it.views_missed >= GONE_AFTER_VIEWS && now - it.listed_at >= GONE_AFTER, report);
     }
 
     /// Moves everybody on to `now`.
     pub fn advance(&mut self, now: Time, report: impl FnMut(NeighbourEvent)) {
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        let delay = self.delay_ticks();
-        self.tracks.values_mut().for_each(|track| track.advance(now, elapsed, delay));
+        let spare = self.between_views.usual;
+        self.tracks.values_mut().for_each(|track| track.advance(now, elapsed, spare));
         if now - self.view_at >= GONE_AFTER_SILENCE + self.interval.extra() {
             self.remove(|_| true, report);
         }
@@ -90,11 +128,6 @@ impl Neighbours {
     /// Everybody in view, in order of ID.
     pub fn iter(&self) -> impl Iterator<Item = Neighbour> {
         self.tracks.values().map(Track::drawn)
-    }
-
-    /// How far behind a sighting that has just arrived its player should be drawn.
-    fn delay_ticks(&self) -> f64 {
-        BEHIND_TICKS + self.interval.extra().div_duration_f64(TICK)
     }
 
     fn remove(
@@ -108,35 +141,62 @@ impl Neighbours {
 }
 
 impl Track {
-    fn new(now: Time, first: Sighting, delay: f64) -> Track {
-        Track { sightings: [first].into(), newest_at: now, behind: delay, views_missed: 0 }
-    }
-
-    fn add(&mut self, now: Time, sighting: Sighting, delay: f64) {
-        self.views_missed = 0;
-        let step = sighting.tick.wrapping_sub(self.sightings[0].tick).cast_signed();
-        if step.unsigned_abs() > LONGEST_LINE_TICKS {
-            *self = Track::new(now, sighting, delay);
-        } else if step > 0 {
-            self.sightings.push_front(sighting);
-            self.sightings.truncate(SIGHTINGS_KEPT);
-            (self.newest_at, self.behind) = (now, self.behind + f64::from(step));
+    fn new(now: Time, first: Sighting) -> Track {
+        Track {
+            sightings: [(now, first)].into(),
+            behind: 0.0,
+            between_sightings: Waits::default(),
+            jitter: 0.0,
+            pace: 1.0,
+            views_missed: 0,
+            listed_at: now,
         }
     }
 
-    /// Plays at between half and twice the true speed, to get back to the usual delay.
-    fn advance(&mut self, now: Time, elapsed: Duration, delay: f64) {
-        let wanted = delay - (now - self.newest_at).div_duration_f64(TICK);
+    fn add(&mut self, now: Time, sighting: Sighting) {
+        let (newest_at, newest) = self.sightings[0];
+        let step = sighting.tick.wrapping_sub(newest.tick).cast_signed();
+        if step.unsigned_abs() > LONGEST_LINE_TICKS {
+            *self = Track::new(now, sighting);
+        } else if step > 0 {
+            self.behind += f64::from(step);
+            self.between_sightings.add(now - newest_at);
+            let error = (now - newest_at).div_duration_f64(TICK) - f64::from(step) / self.pace;
+            self.jitter += (error.abs().min(self.between_sightings.usual) - self.jitter) / 8.0;
+            self.sightings.push_front((now, sighting));
+            self.sightings.truncate(SIGHTINGS_KEPT);
+            self.pace = self.measure_pace();
+        }
+    }
+
+    fn measure_pace(&self) -> f64 {
+        let (now, newest) = self.sightings[0];
+        let is_recent = |(at, _): &(Time, _)| now - *at < PACE_OVER;
+        let first = self.sightings.partition_point(is_recent).min(self.sightings.len() - 1);
+        let (then, earlier) = self.sightings[first];
+        let real = (now - then).div_duration_f64(TICK);
+        let ticks = f64::from(newest.tick.wrapping_sub(earlier.tick));
+        // Jitter must not pass for slowness.
+        let is_slowed = ticks + 2.0 + 2.0 * self.jitter < 0.95 * real;
+        if is_slowed { (ticks / real).max(0.01) } else { 1.0 }
+    }
+
+    /// Plays at between half and twice its pace, so as to reach the newest sighting when the next is
+    /// overdue by `spare` and by twice the jitter. With a view's time to spare, one lost view does not show.
+    fn advance(&mut self, now: Time, elapsed: Duration, spare: f64) {
+        let delay = self.between_sightings.usual + spare + 2.0 * self.jitter;
+        let wanted = delay - (now - self.sightings[0].0).div_duration_f64(TICK);
         let ticks = elapsed.div_duration_f64(TICK);
-        let speed = (1.0 + (self.behind - ticks - wanted) / 50.0).clamp(0.5, 2.0);
-        self.behind = (self.behind - ticks * speed).max(0.0);
+        let excess = self.behind / self.pace - ticks - wanted;
+        let speed = (1.0 + excess / CATCH_UP_TICKS.max(ticks)).clamp(0.5, 2.0);
+        self.behind = (self.behind - ticks * speed * self.pace).max(0.0);
     }
 
     fn drawn(&self) -> Neighbour {
-        let newest = &self.sightings[0];
+        let (_, newest) = &self.sightings[0];
         let age = |it: &Sighting| f64::from(newest.tick.wrapping_sub(it.tick));
-        let later = self.sightings.iter().rposition(|it| age(it) <= self.behind).unwrap_or(0);
-        let (after, before) = (&self.sightings[later], self.sightings.get(later + 1));
+        let later = self.sightings.partition_point(|(_, it)| age(it) <= self.behind).max(1) - 1;
+        let (after, before) = (&self.sightings[later].1, self.sightings.get(later + 1).map(|it| &it.1));
         let mut position_mm = after.position_mm.map(|along| along as f64);
         // A newcomer, or one who has teleported, waits at `after`, so that is the moment to name.
         let mut behind = age(after);
@@ -150,6 +210,7 @@ impl Track {
             }
         }
         let tick = f64::from(newest.tick) - behind;
-        Neighbour { session: newest.session, tick, position_mm, appearance: after.appearance }
+        let &Sighting { session, appearance, outfit, .. } = after;
+        Neighbour { session, tick, position_mm, appearance, outfit }
     }
 }

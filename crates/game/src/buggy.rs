@@ -7,7 +7,7 @@ use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Appearance, Blocks, Coder, Game, Layout, Presence, SessionId};
+use crate::{Appearance, Blocks, Coder, Game, Layout, Outfit, Presence, SessionId};
 
 /// The rules of `G`, except that they fail on each [`Bug::trigger`]. It goes by the name of `G`,
 /// so clients that run the sound rules can play on it. Never build a real server from it.
@@ -172,6 +172,14 @@ impl<G: Game> Game for Buggy<G> {
 
     fn appearance(&self, state: &G::State) -> Appearance {
         self.0.appearance(state)
+    }
+
+    fn outfit(&self, state: &G::State) -> Outfit {
+        self.0.outfit(state)
+    }
+
+    fn priority(&self, viewer: &Presence, other: &Presence) -> u8 {
+        self.0.priority(viewer, other)
     }
 
     fn visibility(&self, state: &G::State) -> u64 {

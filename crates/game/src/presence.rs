@@ -8,9 +8,12 @@ use crate::{Game, SessionId, Tick};
 /// What other players are shown of a player besides its position, packed as the game likes.
 pub type Appearance = [u8; 8];
 
+/// More of the same, for what seldom changes, such as a model or equipment. Unchanged, it costs one bit.
+pub type Outfit = [u8; 24];
+
 /// What [`Game::view_range_mm`] is unless a game says otherwise.
 pub const DEFAULT_VIEW_RANGE_MM: u32 = 200_000;
-/// The longest [`Game::view_range_mm`]. A view must fit one datagram.
+/// The longest [`Game::view_range_mm`].
 pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
 
 /// A player who moves faster than this along an axis, 200 m/s, has teleported. It is neither drawn
@@ -21,7 +24,7 @@ pub const TELEPORT_MM_PER_TICK: u32 = 2_000;
 pub const LONGEST_LINE_TICKS: u32 = 300;
 
 /// One saved state, reduced to what decides who sees it and what they are shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Presence {
     /// Whose state it is.
     pub session: SessionId,
@@ -31,6 +34,8 @@ pub struct Presence {
     pub position_mm: [i64; 3],
     /// From [`Game::appearance`].
     pub appearance: Appearance,
+    /// From [`Game::outfit`].
+    pub outfit: Outfit,
     /// From [`Game::visibility`]. No client is ever sent it.
     pub visibility: u64,
 }
@@ -44,6 +49,7 @@ impl Presence {
             tick: game.surroundings().map_or(tick, |it| Tick(it.time(bytes_of(state)).0)),
             position_mm: game.position(state),
             appearance: game.appearance(state),
+            outfit: game.outfit(state),
             visibility: game.visibility(state),
         }
     }

@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Appearance, Blocks, Coder, EventsLayout, Layout, Presence, SurroundingsLayout};
+use crate::{Appearance, Blocks, Coder, EventsLayout, Layout, Outfit, Presence, SurroundingsLayout};
 
 /// The largest state.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -16,7 +16,7 @@ pub const MAX_SMALL_INPUT_BYTES: usize = 8;
 pub const MAX_COMMAND_BYTES: usize = 16;
 
 /// A player's lasting identity, chosen by the studio's backend.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
 impl std::fmt::Display for SessionId {
@@ -178,9 +178,15 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Where the player is, in millimetres, with `y` up. Used for smoothing, the feed and views.
     fn position(&self, state: &Self::State) -> [i64; 3];
 
-    /// All that other players are shown of this one, besides its ID, its tick and its position.
+    /// What other players are shown of this one, besides its ID, its tick and its position.
     fn appearance(&self, _state: &Self::State) -> Appearance {
         Appearance::default()
+    }
+
+    /// More of what other players are shown. It is sent only when it changes, so it suits a model,
+    /// equipment or a guild.
+    fn outfit(&self, _state: &Self::State) -> Outfit {
+        Outfit::default()
     }
 
     /// Whatever else [`Game::may_see`] needs to know of a player, such as a team, an instance or a
@@ -195,7 +201,14 @@ pub trait Game: Send + Sync + Sized + 'static {
         true
     }
 
-    /// The same for one of the figures that the studio's servers stream, which `docs/figures.md`
+    /// How much `viewer` needs to see `other`, whom it may see. Those with a higher priority are
+    /// shown first and most often, however far away within the range: a party, or a target. Among
+    /// equals the nearest come first. It is asked as often as [`Game::may_see`].
+    fn priority(&self, _viewer: &Presence, _other: &Presence) -> u8 {
+        0
+    }
+
+    /// As [`Game::may_see`], for one of the figures that the studio's servers stream, which `docs/figures.md`
     /// explains. Its `session` is its own ID, and no player's. By default it is hidden as a player is.
     fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
         self.may_see(viewer, figure)

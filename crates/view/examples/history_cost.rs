@@ -67,5 +67,5 @@ fn presence(session: u64, time: u64, width_mm: i64) -> Presence {
         (way.rem_euclid(2 * width_mm) - width_mm).abs()
     });
     let (session, tick) = (SessionId(session), Tick(time as u64));
-    Presence { session, tick, position_mm: [x, 0, z], appearance: [0; 8], visibility: 0 }
+    Presence { session, tick, position_mm: [x, 0, z], ..Presence::default() }
 }

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::{Presence, SessionId, Tick, WorldTime};
-use surefoot_wire::codec::{Reader, Writer};
+use surefoot_game::{Outfit, Presence, SessionId, Tick, WorldTime};
+use surefoot_wire::codec::{Reader, Writer, without_trailing_zeros};
 use surefoot_wire::view::{Range, put_position, read_position};
 use surefoot_wire::{Key, Rejected, ShardId};
 
@@ -11,7 +11,7 @@ use crate::division::Division;
 use crate::{Revision, ViewServer};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,6 +160,9 @@ fn put_presence(out: &mut Vec<u8>, presence: &Presence) {
     out.put_varint(presence.tick.0);
     put_position(out, presence.position_mm);
     out.put(&presence.appearance);
+    // Most games have none, and the search for its end is slow.
+    let has_outfit = presence.outfit != Outfit::default();
+    out.put_blob(if has_outfit { without_trailing_zeros(&presence.outfit) } else { &[] });
     out.put_varint(presence.visibility);
 }
 
@@ -169,6 +172,13 @@ fn read_presence(reader: &mut Reader) -> Result<Presence, Rejected> {
         tick: Tick(reader.varint()?),
         position_mm: read_position(reader)?,
         appearance: reader.array()?,
+        outfit: read_outfit(reader)?,
         visibility: reader.varint()?,
     })
+}
+
+fn read_outfit(reader: &mut Reader) -> Result<Outfit, Rejected> {
+    let (sent, mut outfit) = (reader.blob()?, Outfit::default());
+    outfit.get_mut(..sent.len()).ok_or(Rejected::Malformed)?.copy_from_slice(sent);
+    Ok(outfit)
 }

@@ -8,12 +8,14 @@
 //!  Sources ── FigureNews ──▶ Figures ── Snapshot ──▶ Watchers
 //! ```
 
+mod choice;
 mod dealer;
 mod division;
 mod figures;
 mod frame;
 mod history;
 mod snapshot;
+mod stream;
 mod watchers;
 mod world;
 
@@ -26,5 +28,5 @@ pub use figures::{
 pub use frame::{Crossings, Frame, Member, Part, ShardRead, divide};
 pub use history::{History, Missing, Placed, Question, Rewound};
 pub use snapshot::Snapshot;
-pub use watchers::{Count, Counters, Kind, MAX_NEAREST, Settings, Watchers};
+pub use watchers::{Count, Counters, Kind, MAX_NEAREST, MIN_BYTES_PER_S, Settings, Watchers};
 pub use world::World;

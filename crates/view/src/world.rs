@@ -41,6 +41,6 @@ impl World {
         let members = self.shards.values().flat_map(|(_, members)| members).copied().collect();
         let shards = Vec::from_iter(self.shards.values().map(|(coverage, _)| coverage.clone()));
         let expires_at = shards.iter().map(|it| it.until).max().unwrap_or_default();
-        Snapshot::new(members, self.views.to_vec(), expires_at).covering(shards)
+        Snapshot::new(members, self.views.to_vec(), expires_at).covering(now, shards)
     }
 }

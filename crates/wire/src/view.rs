@@ -1,32 +1,37 @@
-//! The packets between a client and a view server, as `docs/protocol.md` lays them down.
+//! The packets between a client and a view server, as `docs/view-protocol.md` lays them down.
 //!
 //! Each begins with its kind and the session's ID. All but a [`Referral`] are encrypted with the
 //! connection's [view key](view_key).
 
+mod baseline;
+mod bits;
+mod grant;
+mod stream;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Presence, SessionId, TICK};
+use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Outfit, Presence, SessionId, TICK};
 
+pub use self::baseline::Baseline;
+pub use self::grant::{Grant, GrantKey};
+pub use self::stream::{Ack, CodedView, Entries, EntryBuffer, Roster, VIEW_OVERHEAD_BYTES};
 use crate::codec::{Reader, Rejected, Writer};
 use crate::secret::prefix;
-use crate::{Entropy, Key, TAG_BYTES, assert_fits};
+use crate::{Entropy, Key, assert_fits};
 
-/// The most players in one view. So many always fit a datagram.
-pub const MAX_NEIGHBOURS: usize = 40;
+/// The most handles in a stream. Each names one neighbour, or has just named one.
+pub const MAX_HANDLES: usize = 1_536;
 
 const WATCH: u8 = 12;
 const ANSWER: u8 = 13;
 const REFERRAL: u8 = 14;
 /// The kind and the session.
 const HEADER_BYTES: usize = 9;
-/// A [`Watch`] is padded to this, which is more than any answer to an unproven address.
-const WATCH_BYTES: usize = 72;
+/// A [`Watch`] without a grant has so many, which is more than any answer to an unproven address.
+const WATCH_BYTES: usize = 75;
 /// Among a [`Watch`]'s flags. A view server ignores those that it does not know.
 const WANTS_FIGURES: u8 = 1;
-/// A neighbour's offset has this many bits for each axis, which reach 1,048 m either way.
-const OFFSET_BITS: usize = 21;
-const OFFSET_BIAS: i64 = 1 << (OFFSET_BITS - 1);
 
 /// The key of a connection's views. A view server that holds it cannot forge an input.
 pub fn view_key(connection: &Key) -> Key {
@@ -68,7 +73,7 @@ impl Range {
 }
 
 /// A square of the world, of any height. One view server serves all the players in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tile(pub [i32; 2]);
 
 /// The least time that a client wants between two views, in ticks. Zero is the view server's own rate.
@@ -107,6 +112,10 @@ pub struct Watch {
     pub interval: ViewInterval,
     /// Whether it wants [`Answer::Figures`] too.
     pub wants_figures: bool,
+    /// What it has taken of the views of players, and of those of figures.
+    pub acks: [Ack; 2],
+    /// From its token.
+    pub grant: Option<Grant>,
 }
 
 impl Watch {
@@ -119,7 +128,8 @@ impl Watch {
             out.put_u64(self.cookie);
             out.put_u8(self.interval.0);
             out.put_u8(if self.wants_figures { WANTS_FIGURES } else { 0 });
-            out.resize(start + WATCH_BYTES - TAG_BYTES, 0);
+            self.acks.iter().for_each(|it| it.write(out));
+            self.grant.iter().for_each(|it| it.write(out));
         });
     }
 
@@ -127,7 +137,7 @@ impl Watch {
     pub fn peek(packet: &[u8]) -> Result<(SessionId, Tile), Rejected> {
         let (session, mut rest) = read_header(packet, WATCH)?;
         let tile = Tile([rest.u32()?, rest.u32()?].map(u32::cast_signed));
-        (packet.len() == WATCH_BYTES).then_some((session, tile)).ok_or(Rejected::Malformed)
+        (packet.len() >= WATCH_BYTES).then_some((session, tile)).ok_or(Rejected::Malformed)
     }
 
     /// Decrypts the packet in place.
@@ -136,7 +146,9 @@ impl Watch {
         let mut body = key.open_at_random(packet, HEADER_BYTES + size_of::<Tile>())?;
         let (number, cookie) = (body.u32()?, body.u64()?);
         let (interval, wants_figures) = (ViewInterval(body.u8()?), body.u8()? & WANTS_FIGURES != 0);
-        Ok(Watch { session, tile, number, cookie, interval, wants_figures })
+        let acks = [Ack::read(&mut body)?, Ack::read(&mut body)?];
+        let grant = Grant::read_if_any(&mut body)?;
+        Ok(Watch { session, tile, number, cookie, interval, wants_figures, acks, grant })
     }
 }
 
@@ -182,24 +194,33 @@ pub struct Sighting {
     pub position_mm: [i64; 3],
     /// What the game shows of it.
     pub appearance: Appearance,
+    /// The part of that which seldom changes.
+    pub outfit: Outfit,
 }
 
 impl From<&Presence> for Sighting {
     #[inline]
-    fn from(&Presence { session, tick, position_mm, appearance, .. }: &Presence) -> Sighting {
-        Sighting { session, tick: tick.0 as u32, position_mm, appearance }
+    fn from(&Presence { session, tick, position_mm, appearance, outfit, .. }: &Presence) -> Sighting {
+        Sighting { session, tick: tick.0 as u32, position_mm, appearance, outfit }
     }
 }
 
-/// A player's neighbours at one moment. It depends on no earlier view, so any may be lost.
+/// A player's neighbours at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct View {
-    /// The low bits of the tick of the watcher's own state, from which the others were chosen.
+    /// The low bits of the tick of the watcher's own state, from which the others were seen.
     pub tick: u32,
-    /// The position in that state.
-    pub position_mm: [i64; 3],
-    /// Nearest first. At most [`MAX_NEIGHBOURS`], all within [`Range::leave_mm`].
+    /// Those who were sent this time, in no order. All are within [`Range::leave_mm`].
     pub neighbours: Vec<Sighting>,
+    /// Those who are still in view, and have to wait for their turn.
+    pub unsighted: Vec<SessionId>,
+}
+
+impl View {
+    /// Everybody who is in view.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.neighbours.iter().map(|it| it.session).chain(self.unsighted.iter().copied())
+    }
 }
 
 /// Puts a connection's answers in order, whichever servers sent them.
@@ -212,19 +233,19 @@ pub struct Order {
 }
 
 /// View server to client.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer<'a> {
     /// Watch again with this cookie, to show that the address is the client's own.
     Challenge(u64),
     /// The player has walked into a tile of this other server.
     Moved(SocketAddr),
     /// What the client asked for.
-    View(View),
+    View(CodedView<'a>),
     /// Follows a view, if any figures are in sight. They stand in the place of players.
-    Figures(View),
+    Figures(CodedView<'a>),
 }
 
-impl Answer {
+impl<'a> Answer<'a> {
     /// Appends the packet.
     pub fn encrypt(
         &self,
@@ -260,61 +281,19 @@ impl Answer {
     }
 
     /// Decrypts the packet in place.
-    pub fn open(packet: &mut [u8], key: &Key) -> Result<(Order, Answer), Rejected> {
+    pub fn open(packet: &'a mut [u8], key: &Key) -> Result<(Order, Self), Rejected> {
         read_header(packet, ANSWER)?;
         let mut body = key.open_at_random(packet, HEADER_BYTES)?;
         let order = Order { watch: body.u32()?, sequence: body.u16()? };
         let answer = match body.u8()? {
             0 => Answer::Challenge(body.u64()?),
             1 => Answer::Moved(body.address()?),
-            2 => Answer::View(View::read(&mut body)?),
-            3 => Answer::Figures(View::read(&mut body)?),
+            2 => Answer::View(CodedView::read(body)?),
+            3 => Answer::Figures(CodedView::read(body)?),
             _ => return Err(Rejected::Malformed),
         };
         Ok((order, answer))
     }
-}
-
-impl View {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.put_varint(self.tick);
-        put_position(out, self.position_mm);
-        out.put_list(&self.neighbours, |out, it| {
-            out.put_u64(it.session.0);
-            out.put_u32(it.tick);
-            out.put_u64(pack_offset(it.position_mm, self.position_mm));
-            out.put(&it.appearance);
-        });
-    }
-
-    fn read(body: &mut Reader) -> Result<View, Rejected> {
-        let (tick, position_mm) = (body.varint()?, read_position(body)?);
-        let neighbours = body.list(|it| {
-            Ok(Sighting {
-                session: SessionId(it.u64()?),
-                tick: it.u32()?,
-                position_mm: unpack_offset(it.u64()?, position_mm),
-                appearance: it.array()?,
-            })
-        })?;
-        Ok(View { tick, position_mm, neighbours })
-    }
-}
-
-/// `position` must be within [`Range::leave_mm`] of `origin`.
-#[inline]
-fn pack_offset(position: [i64; 3], origin: [i64; 3]) -> u64 {
-    let biased = |axis: usize| position[axis].wrapping_sub(origin[axis]).wrapping_add(OFFSET_BIAS);
-    let field = |axis| biased(axis).cast_unsigned() % (1 << OFFSET_BITS);
-    (0..3).fold(0, |packed, axis| packed | field(axis) << (axis * OFFSET_BITS))
-}
-
-#[inline]
-fn unpack_offset(packed: u64, origin: [i64; 3]) -> [i64; 3] {
-    std::array::from_fn(|axis| {
-        let field = (packed >> (axis * OFFSET_BITS)) % (1 << OFFSET_BITS);
-        origin[axis].wrapping_add(field.cast_signed() - OFFSET_BIAS)
-    })
 }
 
 /// Writes a position as three zigzag varints.
@@ -345,23 +324,4 @@ fn read_header(packet: &[u8], kind: u8) -> Result<(SessionId, Reader<'_>), Rejec
         return Err(Rejected::Malformed);
     }
     Ok((SessionId(reader.u64()?), reader))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_largest_view_fits_a_datagram_and_reads_back() {
-        let reach = Range::new(u32::MAX).leave_mm() as i64;
-        let origin = i64::MAX - reach;
-        let position_mm = [origin - reach, origin + reach, origin - 1];
-        let (session, key, tick) = (SessionId(u64::MAX), Key([1; 16]), u32::MAX);
-        let far = Sighting { session, tick, position_mm, appearance: [9; 8] };
-        let view = View { tick, position_mm: [origin; 3], neighbours: vec![far; MAX_NEIGHBOURS] };
-        let (answer, order, mut out) = (Answer::View(view), Order::default(), Vec::new());
-        answer.encrypt((session, &key), order, &mut Entropy::new([0; 32]), &mut out);
-        assert!(out.len() <= crate::MAX_PACKET_BYTES, "{} bytes", out.len());
-        assert_eq!(Answer::open(&mut out, &key), Ok((order, answer)));
-    }
 }

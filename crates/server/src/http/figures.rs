@@ -35,6 +35,7 @@ pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
         tick: Tick(time.0),
         position_mm,
         appearance,
+        outfit: <_>::default(),
         visibility,
     };
     let list = FigureList { source, time, figures: figures.into_iter().map(presence).collect() };

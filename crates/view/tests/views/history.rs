@@ -24,7 +24,7 @@ fn server(port: u16) -> ViewServer {
 
 fn player(session: u64, time: u64, x: i64) -> Presence {
     let (session, tick) = (SessionId(session), Tick(START + time));
-    Presence { session, tick, position_mm: [x, 0, 0], appearance: [0; 8], visibility: 0 }
+    Presence { session, tick, position_mm: [x, 0, 0], ..Presence::default() }
 }
 
 fn question(time: f64) -> Question {

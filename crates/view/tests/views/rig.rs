@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_client::{NeighbourEvent, Neighbours, View, ViewInterval, ViewPass, Watcher};
 use surefoot_game::{Presence, SessionId, TICK, Tick, Time, WorldTime};
 use surefoot_view::{
-    FigureList, FigureNews, Figures, Frame, Revision, Settings, Snapshot, Sources, ViewServer,
+    FigureList, FigureNews, Figures, Frame, Kind, Revision, Settings, Snapshot, Sources, ViewServer,
     Watchers, World, divide,
 };
 use surefoot_wire::view::Range;
@@ -15,6 +15,8 @@ use surefoot_wire::{Key, ShardId};
 pub const CLIENT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
 /// A player with this visibility is hidden from everybody.
 pub const HIDDEN: u64 = 1;
+/// Players who share this visibility, or a higher one, have priority for each other.
+pub const PARTY: u64 = 2;
 
 pub struct Server {
     pub name: ViewServer,
@@ -47,6 +49,11 @@ pub fn range() -> Range {
     Range::new(200_000)
 }
 
+fn rank(_: Kind, viewer: &Presence, other: &Presence) -> Option<u8> {
+    let is_mate = other.visibility >= PARTY && other.visibility == viewer.visibility;
+    (other.visibility != HIDDEN).then_some(is_mate.into())
+}
+
 pub fn list(
     source: &str,
     time: u64,
@@ -54,7 +61,7 @@ pub fn list(
 ) -> FigureList {
     let figure = |(id, position_mm): (u64, _)| {
         let (session, appearance) = (SessionId(id), id.to_be_bytes());
-        Presence { session, tick: Tick(time), position_mm, appearance, visibility: 0 }
+        Presence { session, tick: Tick(time), position_mm, appearance, ..Presence::default() }
     };
     FigureList {
         source: source.into(),
@@ -69,7 +76,7 @@ impl Rig {
         let player = |(position_mm, id): ([i64; 3], u64)| {
             let (session, tick, appearance) = (SessionId(id), Tick(0), id.to_le_bytes());
             let key = Key(u128::from(id).to_le_bytes());
-            (Presence { session, tick, position_mm, appearance, visibility: 0 }, key)
+            (Presence { session, tick, position_mm, appearance, ..Presence::default() }, key)
         };
         let players: Vec<_> = positions_mm.into_iter().zip(0..).map(player).collect();
         let servers: Vec<_> = (0..servers).map(Server::new).collect();
@@ -159,8 +166,8 @@ impl Rig {
                 let answer = watchers.handle_datagram(now, snapshot, CLIENT, &mut packet);
                 self.down.extend(answer.map(|bytes| (name.players, bytes.to_vec())));
             }
-            let may_see = |_, _: &Presence, other: &Presence| other.visibility != HIDDEN;
-            watchers.advance(now, (snapshot, figure_snapshot), may_see, |to, bytes| {
+            
+            watchers.advance(now, (snapshot, figure_snapshot), rank, |to, bytes| {
                 self.down.extend((to == CLIENT).then(|| (name.players, bytes.to_vec())));
             });
         }
@@ -169,10 +176,20 @@ impl Rig {
 
 impl Server {
     pub fn new(number: u16) -> Server {
+        Server::with(number, |_| {})
+    }
+
+    pub fn with(number: u16, change: impl FnOnce(&mut Settings)) -> Server {
         let address = SocketAddr::from(([192, 0, 2, 2], number));
-        let interval = Duration::from_millis(100);
-        let settings =
-            Settings { address, range: range(), nearest: 32, nearest_figures: 16, interval };
+        let mut settings = Settings {
+            address,
+            range: range(),
+            nearest: 32,
+            nearest_figures: 16,
+            bytes_per_s: 9_000,
+            interval: Duration::from_millis(100),
+        };
+        change(&mut settings);
         Server {
             name: ViewServer { players: address, players_ipv6: None, admin: address },
             world: World::default(),

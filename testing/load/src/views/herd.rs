@@ -92,6 +92,7 @@ impl Herd {
             tick: Tick(time.0),
             position_mm: [x + along(cos), y, z + along(sin)],
             appearance: mix(id ^ time.0).to_le_bytes(),
+            outfit: <_>::default(),
             visibility: if id.is_multiple_of(4) { pasture.visibility } else { 0 },
         })
     }

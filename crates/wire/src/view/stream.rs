@@ -1,0 +1,264 @@
+//! A stream of views: what each says of every handle, and what its client has acknowledged.
+//!
+//! Each handle has two baselines at the client. The server codes against the one that it knows to be
+//! there, and meanwhile has the other replaced. So neither end keeps a history of views.
+
+use surefoot_game::SessionId;
+
+use super::baseline::{Baseline, read_whole, write_whole};
+use super::bits::{BitReader, BitWriter};
+use super::{MAX_HANDLES, Sighting, View};
+use crate::codec::{Reader, Writer};
+use crate::{MAX_PACKET_BYTES, Rejected};
+
+/// What a view's datagram has besides its entries.
+pub const VIEW_OVERHEAD_BYTES: usize = 55;
+/// The most bits of entries that fit a datagram.
+const MOST_BITS: usize = 8 * (MAX_PACKET_BYTES - VIEW_OVERHEAD_BYTES);
+/// No entry is longer, and a [`BitWriter`] needs eight bytes beyond it.
+const SPARE_BYTES: usize = 128;
+const GONE_BITS: u32 = 3;
+
+/// The newest view that a client has taken, and which of the 16 before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// 0 if the client holds nothing of any stream.
+    pub stream: u32,
+    /// That view's number.
+    pub newest: u16,
+    /// Bit 0 is for the one just before.
+    pub earlier: u16,
+}
+
+impl Ack {
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u32(self.stream);
+        out.put_u16(self.newest);
+        out.put_u16(self.earlier);
+    }
+
+    pub(super) fn read(body: &mut Reader) -> Result<Ack, Rejected> {
+        Ok(Ack { stream: body.u32()?, newest: body.u16()?, earlier: body.u16()? })
+    }
+}
+
+/// A view as it travels. Only a [`Roster`] that has followed its stream can read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CodedView<'a> {
+    /// Drawn at random, and never 0. Handles and baselines mean nothing in another stream.
+    pub stream: u32,
+    /// Counts the stream's views, and wraps.
+    pub number: u16,
+    /// As [`View::tick`].
+    pub tick: u32,
+    /// Whether the stream is new, and has yet to name some who are in view.
+    pub is_partial: bool,
+    /// From [`Entries::finish`].
+    pub entries: &'a [u8],
+}
+
+impl<'a> CodedView<'a> {
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u32(self.stream);
+        out.put_u16(self.number);
+        out.put_u32(self.tick);
+        out.put_u8(self.is_partial.into());
+        out.put(self.entries);
+    }
+
+    pub(super) fn read(mut body: Reader<'a>) -> Result<Self, Rejected> {
+        let (stream, number, tick, flags) = (body.u32()?, body.u16()?, body.u32()?, body.u8()?);
+        Ok(CodedView { stream, number, tick, is_partial: flags & 1 != 0, entries: body.rest() })
+    }
+}
+
+/// Where [`Entries`] are written.
+pub type EntryBuffer = [u8; MAX_PACKET_BYTES + SPARE_BYTES];
+
+/// Writes one entry for each handle, from 0 up. It never writes more than fits a datagram.
+pub struct Entries<'a> {
+    out: BitWriter<'a>,
+    tick: u32,
+    origin_mm: [i64; 3],
+    /// What is set aside for the handles that are still to come.
+    reserved_bits: usize,
+}
+
+impl<'a> Entries<'a> {
+    /// For a view of that tick, with so many `handles`, of which so many will be [gone](Entries::gone).
+    pub fn new(buffer: &'a mut EntryBuffer, tick: u32, handles: usize, gone: usize) -> Self {
+        assert!(gone <= handles && handles <= MAX_HANDLES);
+        let reserved_bits = handles + gone * (GONE_BITS as usize - 1);
+        Entries { out: BitWriter::new(buffer), tick, origin_mm: [0; 3], reserved_bits }
+    }
+
+    /// The handle is as the client last had it.
+    #[inline]
+    pub fn unchanged(&mut self) {
+        self.reserved_bits -= 1;
+        self.out.put(0, 1);
+    }
+
+    /// The handle names nobody any longer.
+    #[inline]
+    pub fn gone(&mut self) {
+        self.reserved_bits -= GONE_BITS as usize;
+        self.out.put(0b111, GONE_BITS);
+    }
+
+    /// Codes a sighting against the client's baseline 0 or 1, or else whole. With `keep`, the client
+    /// makes it the other baseline, or baseline 0. If it does not fit, the handle is unchanged instead.
+    #[inline]
+    pub fn sighting(&mut self, it: &Sighting, base: Option<(bool, &Baseline)>, keep: bool) -> bool {
+        let mark = self.out.mark();
+        match base {
+            Some((which, base)) => {
+                self.out.put(0b01 | u64::from(which) << 2 | u64::from(keep) << 3, 4);
+                base.write(&mut self.out, self.tick, it);
+            }
+            None => {
+                self.out.put(0b011 | u64::from(keep) << 3, 4);
+                write_whole(&mut self.out, self.tick, self.origin_mm, it);
+            }
+        }
+        if self.out.len() + self.reserved_bits - 1 > MOST_BITS {
+            self.out.go_back(mark);
+            self.unchanged();
+            return false;
+        }
+        self.reserved_bits -= 1;
+        if base.is_none() {
+            self.origin_mm = it.position_mm;
+        }
+        true
+    }
+
+    /// How many bits it has written.
+    #[inline]
+    pub fn bits(&self) -> usize {
+        self.out.len()
+    }
+
+    /// The bytes for [`CodedView::entries`].
+    pub fn finish(self) -> &'a [u8] {
+        self.out.finish()
+    }
+}
+
+/// A client's end of the streams of one kind. Give it only views that are newer than the last.
+#[derive(Default)]
+pub struct Roster {
+    ack: Ack,
+    sessions: Vec<Option<SessionId>>,
+    baselines: Vec<[Option<Baseline>; 2]>,
+    /// Those of the last stream, who count as in view until the new one has named everybody.
+    carried: Vec<SessionId>,
+}
+
+impl Roster {
+    /// What to tell the server.
+    pub fn ack(&self) -> Ack {
+        self.ack
+    }
+
+    /// After an error it holds nothing. Its [`Roster::ack`] then makes the server start a new stream.
+    pub fn read(&mut self, coded: &CodedView) -> Result<View, Rejected> {
+        if coded.stream == self.ack.stream {
+            let step = u32::from(coded.number.wrapping_sub(self.ack.newest));
+            let taken = (u32::from(self.ack.earlier) << 1 | 1).checked_shl(step).unwrap_or(0);
+            self.ack.earlier = (taken >> 1) as u16;
+        } else {
+            self.forget();
+        }
+        self.ack = Ack { stream: coded.stream, newest: coded.number, ..self.ack };
+        let mut view = self.read_entries(coded).inspect_err(|_| self.forget())?;
+        if !coded.is_partial {
+            self.carried.clear();
+        }
+        self.carried.retain(|it| !self.sessions.contains(&Some(*it)));
+        view.unsighted.extend(&self.carried);
+        Ok(view)
+    }
+
+    fn forget(&mut self) {
+        if !self.sessions.is_empty() {
+            self.carried = self.sessions.drain(..).flatten().collect();
+        }
+        self.baselines.clear();
+        self.ack = Ack::default();
+    }
+
+    fn read_entries(&mut self, coded: &CodedView) -> Result<View, Rejected> {
+        let (mut bits, mut origin_mm) = (BitReader::new(coded.entries), [0; 3]);
+        let neighbours = Vec::with_capacity(coded.entries.len() / 6);
+        let unsighted = Vec::with_capacity(self.sessions.len());
+        let mut view = View { tick: coded.tick, neighbours, unsighted };
+        let mut handle = 0;
+        while handle < self.sessions.len() || !bits.has_ended() {
+            if !bits.flag() {
+                view.unsighted.extend(self.sessions.get(handle).copied().flatten());
+            } else {
+                if handle >= MAX_HANDLES {
+                    return Err(Rejected::Malformed);
+                } else if handle >= self.sessions.len() {
+                    self.sessions.resize(handle + 1, None);
+                    self.baselines.resize(handle + 1, [None; 2]);
+                }
+                let (session, baselines) = (&mut self.sessions[handle], &mut self.baselines[handle]);
+                if !bits.flag() {
+                    let (which, keep) = (bits.take(1) as usize, bits.flag());
+                    let known = session.zip(baselines[which].as_ref());
+                    let (session, base) = known.ok_or(Rejected::Malformed)?;
+                    let sighting = base.read(&mut bits, coded.tick, session)?;
+                    if keep {
+                        baselines[1 - which] = Some(Baseline::new(&sighting, coded.tick, Some(base)));
+                    }
+                    view.neighbours.push(sighting);
+                } else if !bits.flag() {
+                    let keep = bits.flag();
+                    let sighting = read_whole(&mut bits, coded.tick, origin_mm)?;
+                    (*session, origin_mm) = (Some(sighting.session), sighting.position_mm);
+                    if keep {
+                        baselines[0] = Some(Baseline::new(&sighting, coded.tick, None));
+                    }
+                    view.neighbours.push(sighting);
+                } else {
+                    (*session, *baselines) = (None, [None; 2]);
+                }
+            }
+            handle += 1;
+        }
+        Ok(view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::{Answer, Order};
+    use crate::{Entropy, Key};
+
+    #[test]
+    fn the_longest_sightings_fill_a_datagram_and_read_back() {
+        let longest = |nth: usize| Sighting {
+            session: SessionId(u64::MAX - nth as u64),
+            tick: 1 << 31,
+            position_mm: [[i64::MIN; 3], [0; 3]][nth % 2],
+            appearance: [0x80; 8],
+            outfit: [9; 24],
+        };
+        let mut buffer = [0; size_of::<EntryBuffer>()];
+        let mut entries = Entries::new(&mut buffer, 0, MAX_HANDLES, MAX_HANDLES - 99);
+        let fits = |it: &Sighting| entries.sighting(it, None, true);
+        let sent = Vec::from_iter((0..99).map(longest).filter(fits));
+        (99..MAX_HANDLES).for_each(|_| entries.gone());
+        let entries = entries.finish();
+        let coded = CodedView { stream: 1, number: 0, tick: 0, is_partial: false, entries };
+        let (key, order, mut out) = (Key([1; 16]), Order::default(), Vec::new());
+        Answer::View(coded).encrypt((SessionId(1), &key), order, &mut Entropy::new([0; 32]), &mut out);
+        assert_eq!(out.len(), entries.len() + VIEW_OVERHEAD_BYTES);
+        assert!((MAX_PACKET_BYTES - 100..=MAX_PACKET_BYTES).contains(&out.len()), "{}", out.len());
+        assert_eq!(Answer::open(&mut out, &key), Ok((order, Answer::View(coded))));
+        assert_eq!(Roster::default().read(&coded).unwrap().neighbours, sent);
+    }
+}
