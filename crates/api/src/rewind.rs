@@ -98,13 +98,14 @@ pub struct RewindAnswer {
 
 impl From<Placed> for RewoundPlayer {
     fn from(Placed { position_mm, before, after }: Placed) -> RewoundPlayer {
-        let saved = |Presence { tick, position_mm, appearance, outfit, visibility, .. }| SavedPresence {
-            world_time: WorldTime(tick.0),
-            position_mm,
-            appearance,
-            outfit,
-            visibility,
-        };
+        let saved =
+            |Presence { tick, position_mm, appearance, outfit, visibility, .. }| SavedPresence {
+                world_time: WorldTime(tick.0),
+                position_mm,
+                appearance,
+                outfit,
+                visibility,
+            };
         let session = before.session;
         RewoundPlayer { session, position_mm, before: saved(before), after: after.map(saved) }
     }
@@ -112,9 +113,15 @@ impl From<Placed> for RewoundPlayer {
 
 impl From<RewoundPlayer> for Placed {
     fn from(RewoundPlayer { session, position_mm, before, after }: RewoundPlayer) -> Placed {
-        let presence = |SavedPresence { world_time, position_mm, appearance, outfit, visibility }| {
-            Presence { session, tick: Tick(world_time.0), position_mm, appearance, outfit, visibility }
-        };
+        let presence =
+            |SavedPresence { world_time, position_mm, appearance, outfit, visibility }| Presence {
+                session,
+                tick: Tick(world_time.0),
+                position_mm,
+                appearance,
+                outfit,
+                visibility,
+            };
         Placed { position_mm, before: presence(before), after: after.map(presence) }
     }
 }

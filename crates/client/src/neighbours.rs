@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use surefoot_game::{Appearance, LONGEST_LINE_TICKS, Outfit, SessionId, TELEPORT_MM_PER_TICK, TICK, Time};
+use surefoot_game::{
+    Appearance, LONGEST_LINE_TICKS, Outfit, SessionId, TELEPORT_MM_PER_TICK, TICK, Time,
+};
 use surefoot_wire::view::{Sighting, View, ViewInterval};
 
 /// A view server's lowest rate. A client that asks for less has chosen to see a lost view.
@@ -112,7 +114,10 @@ impl Neighbours {
         for session in view.sessions() {
             self.tracks.entry(session).and_modify(|it| (it.views_missed, it.listed_at) = (0, now));
         }
-        self.remove(|it| it.views_missed >= GONE_AFTER_VIEWS && now - it.listed_at >= GONE_AFTER, report);
+        self.remove(
+            |it| it.views_missed >= GONE_AFTER_VIEWS && now - it.listed_at >= GONE_AFTER,
+            report,
+        );
     }
 
     /// Moves everybody on to `now`.
@@ -196,7 +201,8 @@ impl Track {
         let (_, newest) = &self.sightings[0];
         let age = |it: &Sighting| f64::from(newest.tick.wrapping_sub(it.tick));
         let later = self.sightings.partition_point(|(_, it)| age(it) <= self.behind).max(1) - 1;
-        let (after, before) = (&self.sightings[later].1, self.sightings.get(later + 1).map(|it| &it.1));
+        let (after, before) =
+            (&self.sightings[later].1, self.sightings.get(later + 1).map(|it| &it.1));
         let mut position_mm = after.position_mm.map(|along| along as f64);
         // A newcomer, or one who has teleported, waits at `after`, so that is the moment to name.
         let mut behind = age(after);

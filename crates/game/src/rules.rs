@@ -4,7 +4,9 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Appearance, Blocks, Coder, EventsLayout, Layout, Outfit, Presence, SurroundingsLayout};
+use crate::{
+    Appearance, Blocks, Coder, EventsLayout, Layout, Outfit, Presence, SurroundingsLayout,
+};
 
 /// The largest state.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -16,7 +18,9 @@ pub const MAX_SMALL_INPUT_BYTES: usize = 8;
 pub const MAX_COMMAND_BYTES: usize = 16;
 
 /// A player's lasting identity, chosen by the studio's backend.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct SessionId(pub u64);
 
 impl std::fmt::Display for SessionId {

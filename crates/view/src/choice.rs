@@ -150,7 +150,8 @@ impl Chooser {
             None if self.has_met_priority || memory.choices < FIRST_CHOICES => SWEPT,
             None => SWEPT_IN_CASE,
         };
-        let rest = sight.world.around(sight.range, sight.viewer.position_mm, memory.swept_to.take());
+        let rest =
+            sight.world.around(sight.range, sight.viewer.position_mm, memory.swept_to.take());
         for ((name, member), passed) in rest.zip(1..) {
             let is_hidden = self.consider(sight, member, hidden_left.is_some());
             hidden_left = hidden_left.map(|left| left - usize::from(is_hidden));

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use surefoot_game::{Presence, SessionId, Time};
 use surefoot_wire::view::{
-    Ack, Baseline, CodedView, Entries, EntryBuffer, MAX_HANDLES, Sighting, VIEW_OVERHEAD_BYTES,
+    Ack, Baseline, CodedView, Codes, Entries, EntryBuffer, MAX_HANDLES, Sighting,
+    VIEW_OVERHEAD_BYTES,
 };
 use surefoot_wire::{Entropy, MAX_PACKET_BYTES};
 
@@ -41,6 +42,9 @@ pub(crate) struct Workshop {
 
 pub(crate) struct Stream {
     id: u32,
+    /// What is added to a view's number on the wire. It is random, as part of the nonce.
+    offset: u16,
+    codes: Codes,
     /// Of the last view. The first is 1.
     number: u32,
     taken: Taken,
@@ -68,7 +72,9 @@ struct Taken {
 enum Handle {
     Free,
     /// Until the client has taken this view or a later one, it may think that the handle names somebody.
-    Gone { since: u32 },
+    Gone {
+        since: u32,
+    },
     Held(Held),
 }
 
@@ -112,6 +118,8 @@ impl Stream {
     pub fn new(entropy: &mut Entropy) -> Stream {
         Stream {
             id: new_id(entropy),
+            offset: u16::from_le_bytes(entropy.bytes()),
+            codes: Codes::default(),
             number: 0,
             taken: Taken::default(),
             handles: Vec::new(),
@@ -141,12 +149,16 @@ impl Stream {
             }
             return;
         }
-        let age = (self.number as u16).wrapping_sub(ack.newest);
+        let age = self.number_on_wire().wrapping_sub(ack.newest);
         let newest = self.number.saturating_sub(age.into());
         if let Some(step) = newest.checked_sub(self.taken.newest) {
             let known = self.taken.bits.checked_shl(step).unwrap_or(0);
             self.taken = Taken { newest, bits: known | u64::from(ack.earlier) << 1 | 1 };
         }
+    }
+
+    fn number_on_wire(&self) -> u16 {
+        self.offset.wrapping_add(self.number as u16)
     }
 
     /// The client has dropped what it held. It gets no fresh allowance, and no new choice.
@@ -155,7 +167,9 @@ impl Stream {
         self.sighting_bits = WHOLE_BITS;
         for handle in &mut self.handles {
             match handle {
-                Handle::Held(it) => (it.kept_in, it.base, it.was_sent, it.sent_in) = (0, None, false, 0),
+                Handle::Held(it) => {
+                    (it.kept_in, it.base, it.was_sent, it.sent_in) = (0, None, false, 0)
+                }
                 _ => *handle = Handle::Free,
             }
         }
@@ -273,7 +287,9 @@ impl Stream {
                 false if waited >= patience => (1, waited),
                 false => (0, (waited as f32 / f32::from(it.place + 1).powi(2)).to_bits()),
             };
-            queue.push(class << 60 | u64::from(urgency) << 28 | u64::from(!it.place % 4096) << 16 | nth);
+            queue.push(
+                class << 60 | u64::from(urgency) << 28 | u64::from(!it.place % 4096) << 16 | nth,
+            );
         }
         let first = queue.len().saturating_sub(count);
         if (1..queue.len()).contains(&first) {
@@ -282,7 +298,11 @@ impl Stream {
         queue[first..].iter().map(|it| usize::from(*it as u16))
     }
 
-    fn write<'a, F>(&mut self, sight: &Sight<F>, to: &'a mut EntryBuffer) -> (CodedView<'a>, usize) {
+    fn write<'a, F>(
+        &mut self,
+        sight: &Sight<F>,
+        to: &'a mut EntryBuffer,
+    ) -> (CodedView<'a>, usize) {
         let (number, taken, mut gone) = (self.number, self.taken, 0);
         for handle in &mut self.handles {
             match *handle {
@@ -295,7 +315,7 @@ impl Stream {
             self.baselines.pop();
         }
         let tick = sight.viewer.tick.0 as u32;
-        let mut entries = Entries::new(to, tick, self.handles.len(), gone);
+        let mut entries = Entries::new(to, (tick, self.codes), self.handles.len(), gone);
         let (mut sightings, mut has_unnamed) = (0, false);
         for (handle, baselines) in self.handles.iter_mut().zip(&mut self.baselines) {
             match handle {
@@ -321,10 +341,14 @@ impl Stream {
         if let Some(bits) = sighted_bits.checked_div(sightings) {
             self.sighting_bits = (self.sighting_bits + bits).div_ceil(2);
         }
+        self.codes = entries.better_codes();
         let entries = entries.finish();
         self.allowance_bytes -= (VIEW_OVERHEAD_BYTES + entries.len()) as isize;
         let is_partial = has_unnamed && number <= PARTIAL_VIEWS;
-        (CodedView { stream: self.id, number: number as u16, tick, is_partial, entries }, sightings)
+        (
+            CodedView { stream: self.id, number: self.number_on_wire(), tick, is_partial, entries },
+            sightings,
+        )
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod baseline;
 mod bits;
+mod codes;
 mod grant;
 mod stream;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Outfit, Presence, SessionId, TICK};
 
 pub use self::baseline::Baseline;
+pub use self::codes::Codes;
 pub use self::grant::{Grant, GrantKey};
 pub use self::stream::{Ack, CodedView, Entries, EntryBuffer, Roster, VIEW_OVERHEAD_BYTES};
 use crate::codec::{Reader, Rejected, Writer};
@@ -30,6 +32,12 @@ const REFERRAL: u8 = 14;
 const HEADER_BYTES: usize = 9;
 /// A [`Watch`] without a grant has so many, which is more than any answer to an unproven address.
 const WATCH_BYTES: usize = 75;
+/// An [`Answer`]'s first byte. A view's may have [`PARTIAL`] too.
+const CHALLENGE: u8 = 0;
+const MOVED: u8 = 1;
+const VIEW: u8 = 2;
+const FIGURES: u8 = 3;
+const PARTIAL: u8 = 0x80;
 /// Among a [`Watch`]'s flags. A view server ignores those that it does not know.
 const WANTS_FIGURES: u8 = 1;
 
@@ -200,7 +208,9 @@ pub struct Sighting {
 
 impl From<&Presence> for Sighting {
     #[inline]
-    fn from(&Presence { session, tick, position_mm, appearance, outfit, .. }: &Presence) -> Sighting {
+    fn from(
+        &Presence { session, tick, position_mm, appearance, outfit, .. }: &Presence,
+    ) -> Sighting {
         Sighting { session, tick: tick.0 as u32, position_mm, appearance, outfit }
     }
 }
@@ -232,6 +242,12 @@ pub struct Order {
     pub sequence: u16,
 }
 
+impl Order {
+    fn read(reader: &mut Reader) -> Result<Order, Rejected> {
+        Ok(Order { watch: reader.u32()?, sequence: reader.u16()? })
+    }
+}
+
 /// View server to client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer<'a> {
@@ -255,44 +271,56 @@ impl<'a> Answer<'a> {
         out: &mut Vec<u8>,
     ) {
         let start = put_header(out, ANSWER, session);
-        key.encrypt_at_random(entropy, out, start, |out| {
+        let begin = |out: &mut Vec<u8>, kind| {
+            out.put_u8(kind);
             out.put_u32(order.watch);
             out.put_u16(order.sequence);
-            match self {
-                Answer::Challenge(cookie) => {
-                    out.put_u8(0);
-                    out.put_u64(*cookie);
-                }
-                Answer::Moved(server) => {
-                    out.put_u8(1);
-                    out.put_address(server);
-                }
-                Answer::View(view) => {
-                    out.put_u8(2);
-                    view.write(out);
-                }
-                Answer::Figures(view) => {
-                    out.put_u8(3);
-                    view.write(out);
-                }
+        };
+        match self {
+            Answer::Challenge(cookie) => key.encrypt_at_random(entropy, out, start, |out| {
+                begin(out, CHALLENGE);
+                out.put_u64(*cookie);
+            }),
+            Answer::Moved(server) => key.encrypt_at_random(entropy, out, start, |out| {
+                begin(out, MOVED);
+                out.put_address(server);
+            }),
+            Answer::View(view) | Answer::Figures(view) => {
+                // An order repeats only if a copied watch starts another stream, whose name and
+                // first number are random. So the four are a nonce.
+                let mut nonce = [0; 12];
+                nonce[..4].copy_from_slice(&order.watch.to_le_bytes());
+                nonce[4..6].copy_from_slice(&order.sequence.to_le_bytes());
+                nonce[6..10].copy_from_slice(&view.stream.to_le_bytes());
+                nonce[10..].copy_from_slice(&view.number.to_le_bytes());
+                key.encrypt_with(nonce, out, start, |out| {
+                    let kind = if matches!(self, Answer::View(_)) { VIEW } else { FIGURES };
+                    out.put_u8(kind | if view.is_partial { PARTIAL } else { 0 });
+                    out.put_u32(view.tick);
+                    out.put(view.entries);
+                });
             }
-        });
+        }
         assert_fits(out.len() - start);
     }
 
     /// Decrypts the packet in place.
     pub fn open(packet: &'a mut [u8], key: &Key) -> Result<(Order, Self), Rejected> {
-        read_header(packet, ANSWER)?;
+        let (_, mut nonce) = read_header(packet, ANSWER)?;
+        let (order, stream, number) = (Order::read(&mut nonce)?, nonce.u32()?, nonce.u16()?);
         let mut body = key.open_at_random(packet, HEADER_BYTES)?;
-        let order = Order { watch: body.u32()?, sequence: body.u16()? };
-        let answer = match body.u8()? {
-            0 => Answer::Challenge(body.u64()?),
-            1 => Answer::Moved(body.address()?),
-            2 => Answer::View(CodedView::read(body)?),
-            3 => Answer::Figures(CodedView::read(body)?),
-            _ => return Err(Rejected::Malformed),
+        let kind = body.u8()?;
+        let mut view = || {
+            let (tick, is_partial) = (body.u32()?, kind & PARTIAL != 0);
+            Ok(CodedView { stream, number, tick, is_partial, entries: body.rest() })
         };
-        Ok((order, answer))
+        Ok(match kind & !PARTIAL {
+            VIEW => (order, Answer::View(view()?)),
+            FIGURES => (order, Answer::Figures(view()?)),
+            CHALLENGE => (Order::read(&mut body)?, Answer::Challenge(body.u64()?)),
+            MOVED => (Order::read(&mut body)?, Answer::Moved(body.address()?)),
+            _ => return Err(Rejected::Malformed),
+        })
     }
 }
 

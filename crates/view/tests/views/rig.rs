@@ -6,8 +6,8 @@ use std::time::Duration;
 use surefoot_client::{NeighbourEvent, Neighbours, View, ViewInterval, ViewPass, Watcher};
 use surefoot_game::{Presence, SessionId, TICK, Tick, Time, WorldTime};
 use surefoot_view::{
-    FigureList, FigureNews, Figures, Frame, Kind, Revision, Settings, Snapshot, Sources, ViewServer,
-    Watchers, World, divide,
+    FigureList, FigureNews, Figures, Frame, Kind, Revision, Settings, Snapshot, Sources,
+    ViewServer, Watchers, World, divide,
 };
 use surefoot_wire::view::Range;
 use surefoot_wire::{Key, ShardId};
@@ -166,7 +166,7 @@ impl Rig {
                 let answer = watchers.handle_datagram(now, snapshot, CLIENT, &mut packet);
                 self.down.extend(answer.map(|bytes| (name.players, bytes.to_vec())));
             }
-            
+
             watchers.advance(now, (snapshot, figure_snapshot), rank, |to, bytes| {
                 self.down.extend((to == CLIENT).then(|| (name.players, bytes.to_vec())));
             });

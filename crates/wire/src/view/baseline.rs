@@ -4,16 +4,14 @@ use surefoot_game::{Appearance, Outfit, SessionId};
 
 use super::Sighting;
 use super::bits::{BitReader, BitWriter};
+use super::codes::{Codes, Lengths, length};
 use crate::Rejected;
 
 /// A velocity is in millimetres for so many ticks.
 const VELOCITY_TICKS: i64 = 16;
-/// The orders of the codes of each field.
-const TICK_ORDER: u32 = 1;
-const BYTE_ORDER: u32 = 2;
-const NEWCOMER_ORDER: u32 = 15;
-/// The order of a position's errors is sent, in so many bits.
-const ORDER_BITS: u32 = 4;
+/// The orders of the codes of a whole sighting.
+const WHOLE_TICK_ORDER: u32 = 1;
+const WHOLE_POSITION_ORDER: u32 = 14;
 
 /// A sighting that a client has been told to keep.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,39 +54,56 @@ impl Baseline {
         std::array::from_fn(|axis| self.position_mm[axis].wrapping_add(way[axis]))
     }
 
-    #[inline]
-    pub(super) fn write(&self, out: &mut BitWriter, view_tick: u32, it: &Sighting) {
-        let slip = it.tick.wrapping_sub(view_tick).wrapping_sub(self.lead);
-        out.put_signed(slip.cast_signed().into(), TICK_ORDER);
-        let guess = self.guess_mm(it.tick);
-        let errors = [0, 1, 2].map(|axis| it.position_mm[axis].wrapping_sub(guess[axis]));
-        let [x, y, z] = errors.map(|it| u64::BITS - (it.unsigned_abs() << 1).leading_zeros());
-        // The middle length is the best order, or nearly.
-        let order = x.min(y).max(x.max(y).min(z)).min((1 << ORDER_BITS) - 1);
-        out.put(order.into(), ORDER_BITS);
-        errors.into_iter().for_each(|error| out.put_signed(error, order));
-        put_differences(out, it.appearance, self.appearance);
-        put_outfit(out, &it.outfit, &self.outfit);
+    /// Whether the outfit has changed, or one of these bytes of the appearance.
+    #[inline(always)]
+    pub(super) fn needs_replacements(&self, it: &Sighting, still_bytes: u64) -> bool {
+        let [new, old] = [it.appearance, self.appearance].map(u64::from_le_bytes);
+        (new ^ old) & still_bytes != 0 || it.outfit != self.outfit
     }
 
-    #[inline]
+    #[inline(always)]
+    pub(super) fn write(
+        &self,
+        out: &mut BitWriter,
+        (view_tick, codes): (u32, &Codes),
+        it: &Sighting,
+        lengths: &mut Lengths,
+    ) {
+        let slip = it.tick.wrapping_sub(view_tick).wrapping_sub(self.lead).cast_signed().into();
+        out.put_signed(slip, codes.tick);
+        for (along, guess) in it.position_mm.into_iter().zip(self.guess_mm(it.tick)) {
+            out.put_signed(along.wrapping_sub(guess), codes.position);
+            lengths.position += length(along.wrapping_sub(guess));
+        }
+        let differences =
+            std::array::from_fn(|at| it.appearance[at].wrapping_sub(self.appearance[at]));
+        codes.put_differences(out, differences, &mut lengths.bytes);
+        lengths.tick += length(slip);
+        lengths.sightings += 1;
+    }
+
+    /// What [`Baseline::write`] has had no code for.
+    #[cold]
+    pub(super) fn write_replacements(&self, out: &mut BitWriter, it: &Sighting, still_bytes: u64) {
+        let [new, old] = [it.appearance, self.appearance].map(u64::from_le_bytes);
+        let so_far = old & still_bytes | new & !still_bytes;
+        put_replacements(out, it, so_far.to_le_bytes(), &self.outfit);
+    }
+
+    #[inline(always)]
     pub(super) fn read(
         &self,
         bits: &mut BitReader,
-        view_tick: u32,
+        (view_tick, codes): (u32, &Codes),
         session: SessionId,
     ) -> Result<Sighting, Rejected> {
-        let tick = view_tick.wrapping_add(self.lead).wrapping_add(bits.signed(TICK_ORDER)? as u32);
-        let (mut position_mm, order) = (self.guess_mm(tick), bits.take(ORDER_BITS) as u32);
+        let tick = view_tick.wrapping_add(self.lead).wrapping_add(bits.signed(codes.tick)? as u32);
+        let (mut position_mm, mut appearance) = (self.guess_mm(tick), self.appearance);
         for along in &mut position_mm {
-            *along = along.wrapping_add(bits.signed(order)?);
+            *along = along.wrapping_add(bits.signed(codes.position)?);
         }
-        let mut appearance = self.appearance;
-        for at in changed_bytes(bits) {
-            appearance[at] = appearance[at].wrapping_add(bits.signed(BYTE_ORDER)? as u8);
-        }
-        let outfit = read_outfit(bits, self.outfit);
-        Ok(Sighting { session, tick, position_mm, appearance, outfit })
+        codes.add_differences(bits, &mut appearance)?;
+        Ok(Sighting { session, tick, position_mm, appearance, outfit: self.outfit })
     }
 }
 
@@ -97,12 +112,11 @@ pub(super) fn write_whole(out: &mut BitWriter, view_tick: u32, origin_mm: [i64; 
     let highest_bit = it.session.0.max(1).ilog2();
     out.put(highest_bit.into(), 6);
     out.put_wide(it.session.0, highest_bit + 1);
-    out.put_signed(it.tick.wrapping_sub(view_tick).cast_signed().into(), TICK_ORDER);
+    out.put_signed(it.tick.wrapping_sub(view_tick).cast_signed().into(), WHOLE_TICK_ORDER);
     for (along, origin) in it.position_mm.into_iter().zip(origin_mm) {
-        out.put_signed(along.wrapping_sub(origin), NEWCOMER_ORDER);
+        out.put_signed(along.wrapping_sub(origin), WHOLE_POSITION_ORDER);
     }
-    put_replacements(out, it.appearance, [0; 8]);
-    put_outfit(out, &it.outfit, &Outfit::default());
+    put_replacements(out, it, Appearance::default(), &Outfit::default());
 }
 
 pub(super) fn read_whole(
@@ -112,70 +126,32 @@ pub(super) fn read_whole(
 ) -> Result<Sighting, Rejected> {
     let highest_bit = bits.take(6) as u32;
     let session = SessionId(bits.wide(highest_bit + 1));
-    let tick = view_tick.wrapping_add(bits.signed(TICK_ORDER)? as u32);
+    let tick = view_tick.wrapping_add(bits.signed(WHOLE_TICK_ORDER)? as u32);
     for along in &mut position_mm {
-        *along = along.wrapping_add(bits.signed(NEWCOMER_ORDER)?);
+        *along = along.wrapping_add(bits.signed(WHOLE_POSITION_ORDER)?);
     }
-    let mut appearance = Appearance::default();
-    read_replacements(bits, &mut appearance);
-    let outfit = read_outfit(bits, Outfit::default());
-    Ok(Sighting { session, tick, position_mm, appearance, outfit })
+    let (appearance, outfit) = Default::default();
+    let mut sighting = Sighting { session, tick, position_mm, appearance, outfit };
+    read_replacements(bits, &mut sighting);
+    Ok(sighting)
 }
 
-/// An appearance holds headings and speeds, which change by little.
-#[inline]
-fn put_differences(out: &mut BitWriter, new: [u8; 8], old: [u8; 8]) {
-    for at in put_changed_bytes(out, new, old) {
-        out.put_signed(new[at].wrapping_sub(old[at]).cast_signed().into(), BYTE_ORDER);
-    }
-}
-
-fn put_replacements(out: &mut BitWriter, new: [u8; 8], old: [u8; 8]) {
-    put_changed_bytes(out, new, old).for_each(|at| out.put(new[at].into(), 8));
-}
-
-fn read_replacements(bits: &mut BitReader, bytes: &mut [u8; 8]) {
-    changed_bytes(bits).for_each(|at| bytes[at] = bits.take(8) as u8);
-}
-
-#[inline]
-fn put_outfit(out: &mut BitWriter, new: &Outfit, old: &Outfit) {
-    out.put((new != old).into(), 1);
-    if new != old {
-        let groups = new.as_chunks().0.iter().zip(old.as_chunks().0);
-        groups.for_each(|(new, old)| put_replacements(out, *new, *old));
+/// The bytes that differ, in four groups of eight.
+fn put_replacements(out: &mut BitWriter, it: &Sighting, appearance: Appearance, outfit: &Outfit) {
+    let of_outfit = it.outfit.as_chunks().0.iter().zip(outfit.as_chunks().0);
+    for (new, old) in [(&it.appearance, &appearance)].into_iter().chain(of_outfit) {
+        out.put((new != old).into(), 1);
+        if new != old {
+            let differs = |at: &usize| new[*at] != old[*at];
+            out.put((0..8).filter(differs).map(|at| 1 << at).sum(), 8);
+            (0..8).filter(differs).for_each(|at| out.put(new[at].into(), 8));
+        }
     }
 }
 
-#[inline]
-fn read_outfit(bits: &mut BitReader, mut outfit: Outfit) -> Outfit {
-    if bits.flag() {
-        outfit.as_chunks_mut().0.iter_mut().for_each(|group| read_replacements(bits, group));
+pub(super) fn read_replacements(bits: &mut BitReader, it: &mut Sighting) {
+    for group in [&mut it.appearance].into_iter().chain(it.outfit.as_chunks_mut().0) {
+        let mask = if bits.flag() { bits.take(8) } else { continue };
+        (0..8).filter(|at| mask >> at & 1 == 1).for_each(|at| group[at] = bits.take(8) as u8);
     }
-    outfit
-}
-
-#[inline]
-fn put_changed_bytes(
-    out: &mut BitWriter,
-    new: [u8; 8],
-    old: [u8; 8],
-) -> impl Iterator<Item = usize> + use<> {
-    let mask = (0..8).fold(0, |mask, at| mask | u64::from(new[at] != old[at]) << at);
-    out.put(mask << 1 | u64::from(mask != 0), if mask == 0 { 1 } else { 9 });
-    places_in(mask)
-}
-
-#[inline]
-fn changed_bytes(bits: &mut BitReader) -> impl Iterator<Item = usize> + use<> {
-    places_in(if bits.flag() { bits.take(8) } else { 0 })
-}
-
-#[inline]
-fn places_in(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lowest = (mask != 0).then(|| mask.trailing_zeros() as usize % 8);
-        mask &= mask.wrapping_sub(1);
-        lowest
-    })
 }

@@ -5,14 +5,15 @@
 
 use surefoot_game::SessionId;
 
-use super::baseline::{Baseline, read_whole, write_whole};
+use super::baseline::{Baseline, read_replacements, read_whole, write_whole};
 use super::bits::{BitReader, BitWriter};
+use super::codes::{Codes, Lengths};
 use super::{MAX_HANDLES, Sighting, View};
 use crate::codec::{Reader, Writer};
 use crate::{MAX_PACKET_BYTES, Rejected};
 
 /// What a view's datagram has besides its entries.
-pub const VIEW_OVERHEAD_BYTES: usize = 55;
+pub const VIEW_OVERHEAD_BYTES: usize = 42;
 /// The most bits of entries that fit a datagram.
 const MOST_BITS: usize = 8 * (MAX_PACKET_BYTES - VIEW_OVERHEAD_BYTES);
 /// No entry is longer, and a [`BitWriter`] needs eight bytes beyond it.
@@ -57,21 +58,6 @@ pub struct CodedView<'a> {
     pub entries: &'a [u8],
 }
 
-impl<'a> CodedView<'a> {
-    pub(super) fn write(&self, out: &mut Vec<u8>) {
-        out.put_u32(self.stream);
-        out.put_u16(self.number);
-        out.put_u32(self.tick);
-        out.put_u8(self.is_partial.into());
-        out.put(self.entries);
-    }
-
-    pub(super) fn read(mut body: Reader<'a>) -> Result<Self, Rejected> {
-        let (stream, number, tick, flags) = (body.u32()?, body.u16()?, body.u32()?, body.u8()?);
-        Ok(CodedView { stream, number, tick, is_partial: flags & 1 != 0, entries: body.rest() })
-    }
-}
-
 /// Where [`Entries`] are written.
 pub type EntryBuffer = [u8; MAX_PACKET_BYTES + SPARE_BYTES];
 
@@ -79,6 +65,9 @@ pub type EntryBuffer = [u8; MAX_PACKET_BYTES + SPARE_BYTES];
 pub struct Entries<'a> {
     out: BitWriter<'a>,
     tick: u32,
+    codes: Codes,
+    still_bytes: u64,
+    lengths: Lengths,
     origin_mm: [i64; 3],
     /// What is set aside for the handles that are still to come.
     reserved_bits: usize,
@@ -86,10 +75,18 @@ pub struct Entries<'a> {
 
 impl<'a> Entries<'a> {
     /// For a view of that tick, with so many `handles`, of which so many will be [gone](Entries::gone).
-    pub fn new(buffer: &'a mut EntryBuffer, tick: u32, handles: usize, gone: usize) -> Self {
+    pub fn new(
+        buffer: &'a mut EntryBuffer,
+        (tick, codes): (u32, Codes),
+        handles: usize,
+        gone: usize,
+    ) -> Self {
         assert!(gone <= handles && handles <= MAX_HANDLES);
         let reserved_bits = handles + gone * (GONE_BITS as usize - 1);
-        Entries { out: BitWriter::new(buffer), tick, origin_mm: [0; 3], reserved_bits }
+        let (mut out, still_bytes, lengths) =
+            (BitWriter::new(buffer), codes.still_bytes(), Lengths::default());
+        codes.write(&mut out);
+        Entries { out, tick, codes, still_bytes, lengths, origin_mm: [0; 3], reserved_bits }
     }
 
     /// The handle is as the client last had it.
@@ -113,11 +110,21 @@ impl<'a> Entries<'a> {
         let mark = self.out.mark();
         match base {
             Some((which, base)) => {
-                self.out.put(0b01 | u64::from(which) << 2 | u64::from(keep) << 3, 4);
-                base.write(&mut self.out, self.tick, it);
+                let (slots, is_rare) = (
+                    u64::from(which) | u64::from(keep) << 1,
+                    base.needs_replacements(it, self.still_bytes),
+                );
+                match is_rare {
+                    false => self.out.put(0b01 | slots << 2, 4),
+                    true => self.out.put(0b0011 | slots << 4, 6),
+                }
+                base.write(&mut self.out, (self.tick, &self.codes), it, &mut self.lengths);
+                if is_rare {
+                    base.write_replacements(&mut self.out, it, self.still_bytes);
+                }
             }
             None => {
-                self.out.put(0b011 | u64::from(keep) << 3, 4);
+                self.out.put(0b1011 | u64::from(keep) << 4, 5);
                 write_whole(&mut self.out, self.tick, self.origin_mm, it);
             }
         }
@@ -133,10 +140,14 @@ impl<'a> Entries<'a> {
         true
     }
 
-    /// How many bits it has written.
-    #[inline]
+    /// How many bits the entries have had.
     pub fn bits(&self) -> usize {
-        self.out.len()
+        self.out.len() - Codes::BITS as usize
+    }
+
+    /// The codes that would have suited this view, and will probably suit the next.
+    pub fn better_codes(&self) -> Codes {
+        Codes::fitted_to(&self.lengths).unwrap_or(self.codes)
     }
 
     /// The bytes for [`CodedView::entries`].
@@ -193,42 +204,57 @@ impl Roster {
         let neighbours = Vec::with_capacity(coded.entries.len() / 6);
         let unsighted = Vec::with_capacity(self.sessions.len());
         let mut view = View { tick: coded.tick, neighbours, unsighted };
-        let mut handle = 0;
+        let (codes, mut handle) = (Codes::read(&mut bits), 0);
         while handle < self.sessions.len() || !bits.has_ended() {
-            if !bits.flag() {
-                view.unsighted.extend(self.sessions.get(handle).copied().flatten());
+            if bits.flag() {
+                let sighting =
+                    self.read_entry(&mut bits, handle, (coded.tick, &codes), &mut origin_mm)?;
+                view.neighbours.extend(sighting);
             } else {
-                if handle >= MAX_HANDLES {
-                    return Err(Rejected::Malformed);
-                } else if handle >= self.sessions.len() {
-                    self.sessions.resize(handle + 1, None);
-                    self.baselines.resize(handle + 1, [None; 2]);
-                }
-                let (session, baselines) = (&mut self.sessions[handle], &mut self.baselines[handle]);
-                if !bits.flag() {
-                    let (which, keep) = (bits.take(1) as usize, bits.flag());
-                    let known = session.zip(baselines[which].as_ref());
-                    let (session, base) = known.ok_or(Rejected::Malformed)?;
-                    let sighting = base.read(&mut bits, coded.tick, session)?;
-                    if keep {
-                        baselines[1 - which] = Some(Baseline::new(&sighting, coded.tick, Some(base)));
-                    }
-                    view.neighbours.push(sighting);
-                } else if !bits.flag() {
-                    let keep = bits.flag();
-                    let sighting = read_whole(&mut bits, coded.tick, origin_mm)?;
-                    (*session, origin_mm) = (Some(sighting.session), sighting.position_mm);
-                    if keep {
-                        baselines[0] = Some(Baseline::new(&sighting, coded.tick, None));
-                    }
-                    view.neighbours.push(sighting);
-                } else {
-                    (*session, *baselines) = (None, [None; 2]);
-                }
+                view.unsighted.extend(self.sessions.get(handle).copied().flatten());
             }
             handle += 1;
         }
         Ok(view)
+    }
+
+    #[inline(always)]
+    fn read_entry(
+        &mut self,
+        bits: &mut BitReader,
+        handle: usize,
+        (tick, codes): (u32, &Codes),
+        origin_mm: &mut [i64; 3],
+    ) -> Result<Option<Sighting>, Rejected> {
+        if handle >= MAX_HANDLES {
+            return Err(Rejected::Malformed);
+        } else if handle >= self.sessions.len() {
+            self.sessions.resize(handle + 1, None);
+            self.baselines.resize(handle + 1, [None; 2]);
+        }
+        let (session, baselines) = (&mut self.sessions[handle], &mut self.baselines[handle]);
+        let is_rare = bits.flag();
+        if is_rare && bits.flag() {
+            (*session, *baselines) = (None, [None; 2]);
+            return Ok(None);
+        } else if is_rare && bits.flag() {
+            let (keep, sighting) = (bits.flag(), read_whole(bits, tick, *origin_mm)?);
+            (*session, *origin_mm) = (Some(sighting.session), sighting.position_mm);
+            if keep {
+                baselines[0] = Some(Baseline::new(&sighting, tick, None));
+            }
+            return Ok(Some(sighting));
+        }
+        let (which, keep) = (bits.take(1) as usize, bits.flag());
+        let (session, base) = session.zip(baselines[which].as_ref()).ok_or(Rejected::Malformed)?;
+        let mut sighting = base.read(bits, (tick, codes), session)?;
+        if is_rare {
+            read_replacements(bits, &mut sighting);
+        }
+        if keep {
+            baselines[1 - which] = Some(Baseline::new(&sighting, tick, Some(base)));
+        }
+        Ok(Some(sighting))
     }
 }
 
@@ -248,14 +274,20 @@ mod tests {
             outfit: [9; 24],
         };
         let mut buffer = [0; size_of::<EntryBuffer>()];
-        let mut entries = Entries::new(&mut buffer, 0, MAX_HANDLES, MAX_HANDLES - 99);
+        let mut entries =
+            Entries::new(&mut buffer, (0, Codes::default()), MAX_HANDLES, MAX_HANDLES - 99);
         let fits = |it: &Sighting| entries.sighting(it, None, true);
         let sent = Vec::from_iter((0..99).map(longest).filter(fits));
         (99..MAX_HANDLES).for_each(|_| entries.gone());
         let entries = entries.finish();
         let coded = CodedView { stream: 1, number: 0, tick: 0, is_partial: false, entries };
         let (key, order, mut out) = (Key([1; 16]), Order::default(), Vec::new());
-        Answer::View(coded).encrypt((SessionId(1), &key), order, &mut Entropy::new([0; 32]), &mut out);
+        Answer::View(coded).encrypt(
+            (SessionId(1), &key),
+            order,
+            &mut Entropy::new([0; 32]),
+            &mut out,
+        );
         assert_eq!(out.len(), entries.len() + VIEW_OVERHEAD_BYTES);
         assert!((MAX_PACKET_BYTES - 100..=MAX_PACKET_BYTES).contains(&out.len()), "{}", out.len());
         assert_eq!(Answer::open(&mut out, &key), Ok((order, Answer::View(coded))));

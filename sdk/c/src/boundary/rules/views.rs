@@ -22,7 +22,9 @@ pub struct SurefootPresence {
 
 impl From<&Presence> for SurefootPresence {
     #[inline]
-    fn from(&Presence { session, tick, position_mm, appearance, visibility, .. }: &Presence) -> Self {
+    fn from(
+        &Presence { session, tick, position_mm, appearance, visibility, .. }: &Presence,
+    ) -> Self {
         SurefootPresence { session: session.0, tick: tick.0, position_mm, appearance, visibility }
     }
 }

@@ -1,0 +1,120 @@
+//! The codes that one view uses for each field. The engine does not know what an appearance's bytes
+//! mean, so each view's are fitted to the errors of the view before.
+
+use super::bits::{BitReader, BitWriter, short_code};
+use crate::Rejected;
+
+/// For a byte of the appearance, besides the orders below them: its difference takes eight bits, or none.
+const RAW: u8 = 6;
+const STILL: u8 = 7;
+
+/// By code and difference: the bits, how many those are, and the length of the difference's zigzag.
+static BYTE_CODES: [[(u16, u8, u8); 256]; 8] = {
+    let (mut table, mut nth) = ([[(0, 0, 0); 256]; 8], 0);
+    while nth < 8 * 256 {
+        let (code, difference) = ((nth / 256) as u8, nth as i8);
+        let (bits, count) = match code {
+            RAW => (difference as u8 as u64, 8),
+            STILL => (0, 0),
+            order => short_code(zigzag(difference as i64), order as u32),
+        };
+        table[nth / 256][nth % 256] = (bits as u16, count as u8, length(difference as i64) as u8);
+        nth += 1;
+    }
+    table
+};
+
+/// The order of each field's code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Codes {
+    pub(super) tick: u32,
+    pub(super) position: u32,
+    bytes: [u8; 8],
+}
+
+/// The summed lengths of the errors of one view's sightings.
+#[derive(Default)]
+pub(super) struct Lengths {
+    pub sightings: u32,
+    pub tick: u32,
+    pub position: u32,
+    pub bytes: [u32; 8],
+}
+
+#[inline(always)]
+pub(super) const fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)).cast_unsigned()
+}
+
+#[inline(always)]
+pub(super) const fn length(value: i64) -> u32 {
+    u64::BITS - zigzag(value).leading_zeros()
+}
+
+impl Default for Codes {
+    fn default() -> Codes {
+        Codes { tick: 0, position: 10, bytes: [2; 8] }
+    }
+}
+
+impl Codes {
+    pub(super) const BITS: u32 = 30;
+
+    /// The best order is a little under the mean length. `None` if there was nothing to learn from.
+    pub(super) fn fitted_to(lengths: &Lengths) -> Option<Codes> {
+        let order = |sum: u32, count: u32| (4 * sum).saturating_sub(count) / (4 * count);
+        let count = Some(lengths.sightings).filter(|it| *it > 0)?;
+        let of_byte = |sum| if sum == 0 { STILL } else { order(sum, count).min(RAW.into()) as u8 };
+        Some(Codes {
+            tick: order(lengths.tick, count).min(3),
+            position: order(lengths.position, 3 * count).min(15),
+            bytes: lengths.bytes.map(of_byte),
+        })
+    }
+
+    pub(super) fn write(&self, out: &mut BitWriter) {
+        out.put((self.tick | self.position << 2).into(), 6);
+        self.bytes.iter().for_each(|code| out.put((*code).into(), 3));
+    }
+
+    pub(super) fn read(bits: &mut BitReader) -> Codes {
+        let (tick, position) = (bits.take(2) as u32, bits.take(4) as u32);
+        Codes { tick, position, bytes: [(); 8].map(|()| bits.take(3) as u8) }
+    }
+
+    /// All ones in each byte for whose differences it has no code.
+    pub(super) fn still_bytes(&self) -> u64 {
+        u64::from_le_bytes(self.bytes.map(|code| if code == STILL { 0xff } else { 0 }))
+    }
+
+    #[inline(always)]
+    pub(super) fn put_differences(&self, out: &mut BitWriter, all: [u8; 8], sums: &mut [u32; 8]) {
+        // Three of the longest codes fit one write.
+        for group in [0..3, 3..6, 6..8] {
+            let (mut word, mut used) = (0, 0);
+            for at in group {
+                let codes = &BYTE_CODES[usize::from(self.bytes[at] % 8)];
+                let (bits, count, length) = codes[usize::from(all[at])];
+                (word, used) = (word | u64::from(bits) << used, used + u32::from(count));
+                sums[at] += u32::from(length);
+            }
+            out.put(word, used);
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn add_differences(
+        &self,
+        bits: &mut BitReader,
+        to: &mut [u8; 8],
+    ) -> Result<(), Rejected> {
+        for (byte, code) in to.iter_mut().zip(self.bytes) {
+            *byte = byte.wrapping_add(match code {
+                RAW => bits.take(8) as u8,
+                STILL => 0,
+                order => bits.signed(order.into())? as u8,
+            });
+        }
+        Ok(())
+    }
+}
