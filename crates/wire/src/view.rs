@@ -32,6 +32,8 @@ const REFERRAL: u8 = 14;
 const HEADER_BYTES: usize = 9;
 /// A [`Watch`] without a grant has so many, which is more than any answer to an unproven address.
 const WATCH_BYTES: usize = 75;
+/// One with a grant has so many.
+pub const MAX_WATCH_BYTES: usize = WATCH_BYTES + 14;
 /// An [`Answer`]'s first byte. A view's may have [`PARTIAL`] too.
 const CHALLENGE: u8 = 0;
 const MOVED: u8 = 1;

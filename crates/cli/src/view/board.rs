@@ -1,7 +1,8 @@
 //! What a view server's threads share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::Instant;
 
 use axum::http::{HeaderMap, StatusCode};
@@ -20,7 +21,9 @@ pub struct Board {
     pub me: ViewServer,
     pub secrets: Reloaded<Secrets>,
     /// The latest. Readers clone the pointer, and let go of the lock.
-    pub snapshot: Mutex<Arc<Snapshot>>,
+    snapshot: Mutex<Arc<Snapshot>>,
+    /// The threads that wait for the next.
+    readers: OnceLock<Vec<Thread>>,
     pub figures: Mutex<Arc<Snapshot>>,
     pub report: Mutex<Report>,
     pub bars: Mutex<Bars>,
@@ -29,7 +32,7 @@ pub struct Board {
     started_at: Instant,
 }
 
-/// The counts of the thread that serves clients.
+/// The counts of the threads that serve clients.
 #[derive(Clone, Default)]
 pub struct Report {
     pub made_at: Time,
@@ -38,12 +41,26 @@ pub struct Report {
     pub link: surefoot_net::Counters,
 }
 
+impl Report {
+    /// Adds a thread that only sends. The sum is as old as its oldest part.
+    pub fn with(mut self, sender: &Report) -> Report {
+        self.made_at = self.made_at.min(sender.made_at);
+        self.watchers += sender.watchers;
+        self.counters.iter_mut().for_each(|(count, sum)| *sum += sender.counters[count]);
+        self.link.sent += sender.link.sent;
+        self.link.sent_bytes += sender.link.sent_bytes;
+        self.link.send_errors += sender.link.send_errors;
+        self
+    }
+}
+
 impl Board {
     pub fn new(me: ViewServer, secrets: Reloaded<Secrets>) -> Board {
         Board {
             me,
             secrets,
             snapshot: Mutex::default(),
+            readers: OnceLock::new(),
             figures: Mutex::default(),
             report: Mutex::default(),
             bars: Bars::inherited().into(),
@@ -61,6 +78,16 @@ impl Board {
 
     pub fn now(&self) -> Time {
         self.started_at.elapsed().into()
+    }
+
+    pub fn wake_at_each_snapshot(&self, threads: Vec<Thread>) {
+        self.readers.get_or_init(|| threads);
+    }
+
+    pub fn publish(&self, snapshot: Snapshot) {
+        // The last one is freed after the lock is released, and after the threads have set to work.
+        let _last = std::mem::replace(&mut *self.snapshot.lock(), Arc::new(snapshot));
+        self.readers.get().into_iter().flatten().for_each(Thread::unpark);
     }
 
     pub fn latest(&self) -> Arc<Snapshot> {

@@ -26,7 +26,7 @@ use surefoot_view::{FigureNews, Frame, Revision, ViewServer, World};
 use tokio::sync::mpsc::{Sender, channel};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::bearings::{Bearings, Verdict};
 use super::board::Board;
@@ -39,8 +39,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const TRY_DIRECT_EVERY: Duration = Duration::from_secs(2);
 /// A dead server looks the same, so the others are asked for a way to it only this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
-/// The servers' frames of one round come within about this of each other.
-pub const GATHER: Duration = Duration::from_millis(5);
+/// The first frame of a round waits so long for the other servers'. One that misses its snapshot is
+/// shown a whole round late.
+const GATHER_FOR: Duration = Duration::from_millis(20);
 /// A server that frames leave out, and that none has named for this long, has left the cluster.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 pub const QUEUED_FRAMES: usize = 256;
@@ -150,10 +151,15 @@ impl Feed {
                     self.ask(seeds.next().context("--cluster names no server")?, true).await.ok()
                 }
             };
-            sleep(GATHER).await;
+            let (mut round, until) = (Vec::from_iter(first), Instant::now() + GATHER_FOR);
+            while round.len() < askers.len()
+                && let Ok(Some(next)) = timeout_at(until, frames.recv()).await
+            {
+                round.push(next);
+            }
             let others = std::iter::from_fn(|| frames.try_recv().ok());
             let mut gathered = Vec::new();
-            for heard in first.into_iter().chain(others) {
+            for heard in round.into_iter().chain(others) {
                 match heard {
                     Heard::Frame(asked_at, frame) => gathered.push((asked_at, frame)),
                     Heard::Successor(game) => {
@@ -176,8 +182,7 @@ impl Feed {
                 gone.for_each(|(_, (_, asker))| asker.abort());
                 self.board.bearings.lock().servers = askers.keys().copied().collect();
             }
-            let snapshot = block_in_place(|| world.snapshot(self.board.now()));
-            *self.board.snapshot.lock() = Arc::new(snapshot);
+            block_in_place(|| self.board.publish(world.snapshot(self.board.now())));
         }
     }
 

@@ -9,7 +9,10 @@ use surefoot_game::Time;
 use surefoot_view::{FigureNews, Figures};
 
 use super::board::Board;
-use super::feed::{GATHER, QUEUED_FRAMES};
+use super::feed::QUEUED_FRAMES;
+
+/// The servers' news of one round comes within about this of each other.
+const GATHER: Duration = Duration::from_millis(5);
 
 /// Takes each answer, with when it was asked for.
 pub type Indexer = SyncSender<(Time, FigureNews)>;
@@ -33,7 +36,7 @@ fn keep_indexing(board: &Board, news: &Receiver<(Time, FigureNews)>) {
         let all = first.into_iter().chain(news.try_iter());
         all.for_each(|(asked_at, it)| figures.handle_news(asked_at, it));
         let snapshot = Arc::new(figures.snapshot(board.now()));
-        // The last one is freed after the lock is released, since the thread that serves clients waits for that.
+        // The last one is freed after the lock is released, since the threads that serve clients wait for that.
         let _last = std::mem::replace(&mut *board.figures.lock(), snapshot);
     }
 }

@@ -113,7 +113,7 @@ async fn near(
 
 async fn healthz(State(board): Shared) -> Answer<&'static str> {
     let is_running = board.now() - board.report.lock().made_at < STUCK_AFTER;
-    is_running.then_some("ok\n").ok_or_else(|| Refusal::unavailable("the thread is stuck"))
+    is_running.then_some("ok\n").ok_or_else(|| Refusal::unavailable("a thread is stuck"))
 }
 
 async fn readyz(State(board): Shared) -> Answer<&'static str> {

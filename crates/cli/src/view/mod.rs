@@ -25,7 +25,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, value_parser};
 use futures::future::OptionFuture;
-use surefoot_api::protocol::random;
 use surefoot_game::{Game, Loaded};
 use surefoot_gateway::Gateway;
 use surefoot_net::{SocketOptions, UdpEndpoint};
@@ -34,7 +33,7 @@ use surefoot_server::process;
 use surefoot_server::process::build;
 use surefoot_server::process::staging::{self, Release, Staging};
 use surefoot_service::{Reloaded, signals};
-use surefoot_view::{MAX_NEAREST, Settings, ViewServer, Watchers};
+use surefoot_view::{MAX_NEAREST, MIN_BYTES_PER_S, Settings, ViewServer};
 use surefoot_wire::view::Range;
 use tokio::runtime::{Builder, Handle};
 
@@ -80,16 +79,23 @@ pub struct View {
     /// The build of the servers, if this is another one whose rules are the same in every case
     #[arg(long, env = "SUREFOOT_SAME_RULES_AS", value_name = "BUILD")]
     same_rules_as: Option<String>,
-    /// How many of its nearest players each client is sent
-    #[arg(long, value_name = "N", default_value_t = MAX_NEAREST as u8)]
-    #[arg(value_parser = value_parser!(u8).range(1..=MAX_NEAREST as i64))]
-    nearest: u8,
+    /// How many players each client has in view, unless its token grants more
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    #[arg(value_parser = value_parser!(u16).range(1..=MAX_NEAREST as i64))]
+    nearest: u16,
     /// How many of its nearest figures each client is sent, besides those players
-    #[arg(long, value_name = "N", default_value_t = MAX_NEAREST as u8)]
-    #[arg(value_parser = value_parser!(u8).range(0..=MAX_NEAREST as i64))]
-    nearest_figures: u8,
+    #[arg(long, value_name = "N", default_value_t = 32)]
+    #[arg(value_parser = value_parser!(u16).range(0..=MAX_NEAREST as i64))]
+    nearest_figures: u16,
+    /// The most bytes a second of each client's views of players, and as many again for figures
+    #[arg(long, value_name = "BYTES", default_value_t = 9_000)]
+    #[arg(value_parser = value_parser!(u16).range(MIN_BYTES_PER_S as i64..=24_000))]
+    budget: u16,
+    /// How many threads serve clients [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    threads: Option<u8>,
     /// How many views each client is sent in a second
-    #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(10..=20))]
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(10..=20))]
     hz: u32,
     #[command(flatten)]
     browsers: Browsers,
@@ -102,7 +108,7 @@ pub struct View {
     parent: process::Parent,
 }
 
-/// Starts the thread that runs the game. All else is compiled once, and not for each game.
+/// Starts the threads that run the game. All else is compiled once, and not for each game.
 type Start = fn(&View, &Arc<Board>, &[u8], &ServedGame, UdpEndpoint) -> Result<Started>;
 
 /// What the rest must know of the game.
@@ -168,8 +174,7 @@ impl View {
     ) -> Result<()> {
         let world = read_world(staging::world_file(self.world.as_deref()).as_deref())?;
         let options = SocketOptions { dont_fragment: true, ..SocketOptions::default() };
-        let mut endpoint = UdpEndpoint::bind(self.players, options)?;
-        endpoint.serve_at(&self.listen().all_advertised())?;
+        let endpoint = UdpEndpoint::bind(self.players, options)?;
         let builds = Builds { build: Some(build), same_rules_as: self.same_rules_as.clone() };
         let feed = Feed::new(board.clone(), self.cluster.clone(), builds, self.ca.as_deref())?;
         let served = feed.join().await?;
@@ -220,15 +225,19 @@ impl View {
         );
 
         let range = Range::new(game.view_range_mm());
-        let interval = Duration::from_secs(1) / self.hz;
-        let (nearest, nearest_figures) = (self.nearest.into(), self.nearest_figures.into());
-        let settings =
-            Settings { address: board.me.players, range, nearest, nearest_figures, interval };
-        let (watchers, shared) = (Watchers::new(settings, random()), board.clone());
-        let has_world_time = game.surroundings().is_some();
-        let work = move || pass::run(game.shared(), watchers, endpoint, shared);
-        std::thread::Builder::new().name("views".into()).spawn(work)?;
-        Ok(Started { range, has_world_time })
+        let settings = Settings {
+            address: board.me.players,
+            range,
+            nearest: self.nearest.into(),
+            nearest_figures: self.nearest_figures.into(),
+            bytes_per_s: self.budget.into(),
+            interval: Duration::from_secs(1) / self.hz,
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(8), usize::from);
+        let port = (endpoint, &self.listen().all_advertised()[..]);
+        pass::start(&game.shared(), (settings, threads), port, board)?;
+        Ok(Started { range, has_world_time: game.surroundings().is_some() })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Finds the player on whom the game's `may_see` crashes, loops or is slow, and bars it from views.
+//! Finds the player on whom the game's `may_see` or `priority` crashes, loops or is slow, and bars it.
 //!
 //! A view server may not change a player, so it cannot have one quarantined. It names the player in
 //! its requests for frames, and the servers then leave that player out of every view server's.
@@ -48,15 +48,15 @@ pub struct Asking {
 }
 
 impl Asking {
-    /// If the game panics, the answer is no.
+    /// The game's priority for `other`, unless it hides that, or panics.
     #[inline]
-    pub fn may_see(
+    pub fn rank(
         &self,
         game: &impl Game,
         kind: Kind,
         viewer: &Presence,
         other: &Presence,
-    ) -> bool {
+    ) -> Option<u8> {
         let count = self.count.load(Relaxed);
         self.pair[0].store(viewer.session.0, Release);
         self.pair[1].store(other.session.0, Release);
@@ -65,11 +65,11 @@ impl Asking {
         // The compiler may otherwise move a pure call ahead of the store that announces it.
         compiler_fence(SeqCst);
         let answer = catch_panic(|| match kind {
-            Kind::Player => game.may_see(viewer, other),
-            Kind::Figure => game.may_see_figure(viewer, other),
+            Kind::Player => game.may_see(viewer, other).then(|| game.priority(viewer, other)),
+            Kind::Figure => game.may_see_figure(viewer, other).then_some(0),
         });
         self.count.store(count + 2, Release);
-        answer.unwrap_or(false)
+        answer.unwrap_or(None)
     }
 
     fn current_call(&self) -> Option<u64> {
@@ -216,7 +216,7 @@ impl<G: Game> Watchdog<G> {
             trap_exits().ok();
             // It stops early once the watchdog has let go.
             for _ in (0..TRIAL_CALLS).take_while(|_| Arc::strong_count(&shared) > 1) {
-                std::hint::black_box(shared.may_see(&*game, kind, &viewer, &other));
+                std::hint::black_box(shared.rank(&*game, kind, &viewer, &other));
             }
         };
         std::thread::Builder::new().name("trial".into()).spawn(trial).ok();

@@ -107,7 +107,7 @@ impl<G: Game> Audience<G> {
             self.judge.tally.bytes += packet.len() as u64;
             self.unjudged.push_back(received(view, false));
         } else if let Some(figures) =
-            seat.watcher.take_figures().filter(|it| !it.neighbours.is_empty())
+            seat.watcher.take_figures().filter(|it| it.sessions().next().is_some())
         {
             seat.figures_at = Some(now);
             self.unjudged.push_back(received(figures, true));

@@ -14,7 +14,7 @@ use super::figures::FigureJudge;
 use super::ledger::{Entry, Page};
 use crate::tally::Spread;
 
-/// What view servers send by default.
+/// So many of the nearest must be in every view.
 const NEAREST: usize = 32;
 /// Finding the true nearest means looking at every player, so only one view in this long is used.
 const RANK_EVERY: Duration = Duration::from_millis(25);
@@ -206,7 +206,7 @@ impl Sightings {
     }
 
     pub fn rank(&mut self, nearest: &[SessionId], view: &View) {
-        let was_sent = |id: &&SessionId| view.neighbours.iter().any(|it| it.session == **id);
+        let was_sent = |id: &&SessionId| view.sessions().any(|it| it == **id);
         self.nearest += nearest.len() as u64;
         self.nearest_received += nearest.iter().filter(was_sent).count() as u64;
     }

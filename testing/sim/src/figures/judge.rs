@@ -7,7 +7,7 @@ use surefoot_client::View;
 use surefoot_game::{Presence, TICK, Time, WorldTime};
 use surefoot_load::views::{Herd, true_nearest};
 use surefoot_wire::Key;
-use surefoot_wire::view::{Answer, Sighting};
+use surefoot_wire::view::{Answer, Roster, Sighting};
 
 use super::{CLOCK_ERROR_TICKS, SETTLED_AFTER, may_see, range};
 
@@ -36,12 +36,14 @@ pub struct Judge {
     /// When the latest list was made that a view server's process has shown of a source.
     shown: BTreeMap<((usize, Time), u64), Time>,
     served: BTreeSet<usize>,
+    /// What a client that lost nothing would hold, of each stream.
+    rosters: BTreeMap<u32, Roster>,
 }
 
 impl Judge {
     pub fn new(herd: Herd, players: Vec<Presence>) -> Judge {
         let (settled, shown, served) = (BTreeMap::new(), BTreeMap::new(), [WITHOUT_FIGURES].into());
-        Judge { checked: 0, herd, players, settled, shown, served }
+        Judge { checked: 0, herd, players, settled, shown, served, rosters: BTreeMap::new() }
     }
 
     pub fn stream(&mut self, now: Time, source: u64, time: WorldTime) -> Vec<Presence> {
@@ -57,9 +59,12 @@ impl Judge {
         (to, key): (usize, &Key),
         packet: &[u8],
     ) -> Verdict {
-        let Ok((_, Answer::Figures(view))) = Answer::open(&mut packet.to_vec(), key) else {
+        let mut packet = packet.to_vec();
+        let Ok((_, Answer::Figures(coded))) = Answer::open(&mut packet, key) else {
             return Ok(());
         };
+        let view = self.rosters.entry(coded.stream).or_default().read(&coded);
+        let view = view.map_err(|why| (STREAMED, format!("figures for player {to} are {why}")))?;
         for sighting in &view.neighbours {
             let breach =
                 |promise, why: &str| (promise, format!("player {to} was sent {sighting:?}, {why}"));

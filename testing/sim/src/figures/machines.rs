@@ -106,8 +106,9 @@ impl Server {
 impl View {
     pub fn new(index: usize, rng: &mut Rng) -> View {
         let (address, interval) = (address_of(index), Duration::from_millis(100));
+        let (range, bytes_per_s) = (range(), 24_000);
         let settings =
-            Settings { address, range: range(), nearest: 32, nearest_figures: 32, interval };
+            Settings { address, range, nearest: 32, nearest_figures: 32, bytes_per_s, interval };
         View {
             name: name_of(index),
             world: World::default(),
@@ -153,7 +154,12 @@ impl View {
     pub fn advance(&mut self, now: Time) -> Vec<(usize, Vec<u8>)> {
         let ((players, figures), mut sent) = (&self.snapshots, Vec::new());
         let send = |to, packet: &[u8]| sent.push((index_of(to), packet.into()));
-        self.watchers.advance(now, (players, figures), |_, viewer, it| may_see(viewer, it), send);
+        self.watchers.advance(
+            now,
+            (players, figures),
+            |_, viewer, it| may_see(viewer, it).then_some(0),
+            send,
+        );
         if self.figures.next_deadline().is_some_and(|due| due <= now) {
             self.snapshots.1 = self.figures.snapshot(now);
         }

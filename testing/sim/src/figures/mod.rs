@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use surefoot_client::{ViewInterval, ViewPass, Watcher};
-use surefoot_game::{Presence, SessionId, TICK, Tick, Time, WorldTime};
+use surefoot_game::{Presence, SessionId, TICK, Time, WorldTime};
 use surefoot_load::views::Herd;
 use surefoot_view::{BadList, FigureList, FigureNews, Frame};
 use surefoot_wire::Key;
@@ -97,7 +97,7 @@ impl Scene {
             let position_mm = [spread_mm, 1_000, spread_mm].map(|most| rng.within(-most..most));
             let (session, appearance, visibility) = (SessionId(id), rng.bytes(), rng.within(0..3));
             (
-                Presence { session, tick: Tick(0), position_mm, appearance, visibility },
+                Presence { session, position_mm, appearance, visibility, ..Presence::default() },
                 Key(rng.bytes()),
             )
         }));
