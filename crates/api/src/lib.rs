@@ -68,12 +68,32 @@ pub struct TokenRequest {
     /// it may have lost progress, unless this shows that its account is younger than the loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_unix_ms: Option<u64>,
+    /// Lets the player see more neighbours than the view servers' `--nearest`, as a game master might.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view_grant: Option<ViewGrant>,
+}
+
+/// More neighbours for one player, with more bytes in proportion.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ViewGrant {
+    /// How many, up to 1,000.
+    pub neighbours: u16,
+    /// For how long. It cannot be taken back sooner, and outlasts the token's own expiry.
+    #[schema(format = Int64)]
+    pub for_s: u32,
 }
 
 impl TokenRequest {
     /// With every default.
     pub fn new(session: SessionId) -> TokenRequest {
-        TokenRequest { session, valid_s: None, relayed: false, created_unix_ms: None }
+        TokenRequest {
+            session,
+            valid_s: None,
+            relayed: false,
+            created_unix_ms: None,
+            view_grant: None,
+        }
     }
 }
 

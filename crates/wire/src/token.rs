@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use surefoot_game::SessionId;
 
 use crate::codec::{Reader, Rejected, Writer};
+use crate::view::Grant;
 use crate::{Entropy, Key, Keyring};
 
 /// A zero that keeps these nonces apart from any packet's, then the key's ID.
@@ -49,6 +50,8 @@ pub struct Token {
     pub relayed: bool,
     /// Where to knock: a few workers, or a few relays.
     pub endpoints: Vec<SocketAddr>,
+    /// Lets the player see more neighbours than others do. The client shows it to view servers.
+    pub grant: Option<Grant>,
 }
 
 impl Claims {
@@ -71,7 +74,8 @@ impl Claims {
             out.put(&self.key.0);
         });
         let encrypted = EncryptedToken(out.try_into().expect("claims have a fixed size"));
-        Token { session: self.session, world_seed, key: self.key, encrypted, relayed, endpoints }
+        let Claims { session, key, .. } = *self;
+        Token { session, world_seed, key, encrypted, relayed, endpoints, grant: None }
     }
 }
 
@@ -101,6 +105,7 @@ impl Token {
         out.put(&self.encrypted.0);
         out.put_u8(self.relayed.into());
         out.put_list(&self.endpoints, Writer::put_address);
+        self.grant.iter().for_each(|it| it.write(&mut out));
         BASE64_URL_SAFE_NO_PAD.encode(out)
     }
 }
@@ -118,6 +123,7 @@ impl FromStr for Token {
             encrypted: EncryptedToken(reader.array()?),
             relayed: reader.bool()?,
             endpoints: reader.list(Reader::address)?,
+            grant: Grant::read_if_any(&mut reader)?,
         };
         if token.endpoints.is_empty() { Err(Rejected::Malformed) } else { Ok(token) }
     }

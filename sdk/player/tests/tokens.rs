@@ -36,7 +36,15 @@ impl Game for Still {
 fn token() -> Token {
     let (key, encrypted, endpoints) =
         (Key([1; 16]), EncryptedToken([0; 71]), vec![([10, 0, 0, 1], 1).into()]);
-    Token { session: SessionId(1), world_seed: 0, key, encrypted, relayed: false, endpoints }
+    Token {
+        session: SessionId(1),
+        world_seed: 0,
+        key,
+        encrypted,
+        relayed: false,
+        endpoints,
+        grant: None,
+    }
 }
 
 struct Rig(Player<Still>, Time);

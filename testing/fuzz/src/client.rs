@@ -75,6 +75,7 @@ fn token(relayed: bool) -> Token {
         encrypted: EncryptedToken([0; 71]),
         relayed,
         endpoints: vec![endpoint(0), endpoint(1)],
+        grant: None,
     }
 }
 

@@ -38,6 +38,9 @@ impl<G: Playtest> Simulator<G> {
         if plan.story == Story::Figures {
             return crate::figures::run(rng, outcome);
         }
+        if plan.story == Story::Crowd {
+            return crate::crowd::run(rng, outcome);
+        }
         if plan.story == Story::Facts {
             return crate::keepers::run(outcome);
         }

@@ -37,7 +37,15 @@ fn figures_are_as_streamed_hide_nobody_vanish_and_return() {
     let fixed = Fixed { story: Some(Story::Figures), ..Fixed::default() };
     check(fixed.clone(), 0..300);
     let [first, again] = [(); 2].map(|()| Simulator::<Skyreach>::new(fixed.clone()).run(0));
-    assert!(first.figures_checked > 0 && first.fingerprint == again.fingerprint);
+    assert!(first.sightings_checked > 0 && first.fingerprint == again.fingerprint);
+}
+
+#[test]
+fn a_crowd_is_shown_as_saved_in_full_and_within_its_budget() {
+    let fixed = Fixed { story: Some(Story::Crowd), ..Fixed::default() };
+    check(fixed.clone(), 0..200);
+    let [first, again] = [(); 2].map(|()| Simulator::<Skyreach>::new(fixed.clone()).run(0));
+    assert!(first.sightings_checked > 0 && first.fingerprint == again.fingerprint);
 }
 
 #[test]

@@ -370,6 +370,7 @@ mod tests {
             encrypted: surefoot_wire::EncryptedToken([0; 71]),
             relayed: false,
             endpoints: vec!["127.0.0.1:9".parse().unwrap()],
+            grant: None,
         };
         let mut client = SurefootClient::new(&SurefootGame::of::<Still>(), Time(0), token).unwrap();
         assert_eq!(surefoot_client_input_due(Some(&mut client), 0), Nothing);

@@ -179,7 +179,8 @@ pub fn true_nearest(
     seen.into_iter().map(|(_, session)| session).collect()
 }
 
-pub(super) fn objection(
+/// Why `viewer` should not have been sent `sighting` of the state `truth`, if it should not.
+pub fn objection(
     (range, may_see): (Range, impl Fn(&Presence, &Presence) -> bool),
     viewer: &Presence,
     sighting: &Sighting,

@@ -12,7 +12,7 @@ mod rewinds;
 
 pub use audience::Audience;
 pub use herd::Herd;
-pub use judge::{Quantiles, SightingReport, ViewReport, ViewTally, true_nearest};
+pub use judge::{Quantiles, SightingReport, ViewReport, ViewTally, objection, true_nearest};
 pub use ledger::Ledger;
 pub(crate) use ledger::Page;
 pub use rewinds::{RewindJudge, RewindReport, Shooter};

@@ -3,7 +3,7 @@
 //! Figures never meet a worker, so this story has no shards. Its players only stand and watch.
 
 mod judge;
-mod machines;
+pub(crate) mod machines;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -66,7 +66,7 @@ struct Scene {
     outcome: Outcome,
 }
 
-fn range() -> Range {
+pub(crate) fn range() -> Range {
     Range::new(200_000)
 }
 
@@ -85,7 +85,7 @@ pub(crate) fn run(rng: Rng, outcome: Outcome) -> Outcome {
         breach,
         fingerprint: scene.fingerprint.finish(),
         lasted: scene.now - Time(0),
-        figures_checked: scene.judge.checked,
+        sightings_checked: scene.judge.checked,
         ..scene.outcome
     }
 }
