@@ -135,6 +135,11 @@ impl Neighbours {
         self.tracks.values().map(Track::drawn)
     }
 
+    /// One of them, as of the last [`Neighbours::advance`].
+    pub fn get(&self, session: SessionId) -> Option<Neighbour> {
+        self.tracks.get(&session).map(Track::drawn)
+    }
+
     fn remove(
         &mut self,
         has_gone: impl Fn(&Track) -> bool,

@@ -81,14 +81,9 @@ fn main() {
         }
     }
     let count = |what| (server.counters()[what] - before[what]) as f64;
-    let (sent, sightings) = (count(Count::Views), count(Count::Sightings));
-    println!(
-        "{:.0} in view, {:.1} sightings a view, {:.2} bytes a sighting, {:.0} bytes a second",
-        in_view as f64 / f64::from(taken),
-        sightings / sent,
-        count(Count::SentBytes) / sightings,
-        count(Count::SentBytes) / sent * hz as f64,
-    );
+    let [views, sightings, bytes] = [Count::Views, Count::Sightings, Count::SentBytes].map(count);
+    println!("{:.1} in view, {:.1} sent", in_view as f64 / f64::from(taken), sightings / views);
+    println!("{:.2} bytes each, {:.0} a second", bytes / sightings, bytes / views * hz as f64);
     let memory = server.client_bytes() / watching;
-    println!("{:.2} µs a view, {memory} bytes a client", busy.as_secs_f64() * 1e6 / sent);
+    println!("{:.2} µs a view, {memory} bytes a client", busy.as_secs_f64() * 1e6 / views);
 }

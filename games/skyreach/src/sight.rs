@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
-use surefoot::{Appearance, Presence};
+use surefoot::{Appearance, Presence, SessionId};
 
 use crate::units::{METRE, STEPS_PER_SECOND};
 use crate::{Mode, State};
@@ -13,6 +13,8 @@ const VEILED_STEPS: u32 = 3 * STEPS_PER_SECOND as u32;
 /// A veiled player is seen only from this close.
 const VEIL_MM: u64 = 5_000;
 const VEILED: u64 = 1;
+/// Each eight of these IDs are a party. A real game would keep its parties in the state's visibility.
+const PARTY_IDS: std::ops::Range<u64> = 8_000_000_000..9_000_000_000;
 
 /// Enough to animate a figure. Stamina, equipment and effects stay private.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -63,4 +65,9 @@ pub(crate) fn visibility(state: &State) -> u64 {
 
 pub(crate) fn may_see(viewer: &Presence, other: &Presence) -> bool {
     other.visibility != VEILED || other.distance_squared(viewer.position_mm) <= VEIL_MM.pow(2)
+}
+
+#[inline]
+pub(crate) fn are_in_one_party(one: SessionId, other: SessionId) -> bool {
+    PARTY_IDS.contains(&one.0) && one.0 / 8 == other.0 / 8
 }

@@ -11,7 +11,7 @@ use std::marker::PhantomData;
 use bevy::ecs::component::Mutable;
 use bevy::prelude::*;
 use surefoot::player::UdpPlayer;
-use surefoot::{Appearance, Game, SessionId, Zeroable};
+use surefoot::{Appearance, Game, Outfit, SessionId, Zeroable};
 
 /// Plays the game `G` whenever there is a [`Connection`].
 pub struct SurefootPlugin<G>(PhantomData<G>);
@@ -47,6 +47,8 @@ pub struct Neighbour {
     pub session: SessionId,
     /// What the game's `appearance` made of its state.
     pub appearance: Appearance,
+    /// And its `outfit`.
+    pub outfit: Outfit,
 }
 
 /// The entity of a figure that the studio's servers stream, which lasts for as long as that is in view.
@@ -74,7 +76,8 @@ impl Other for Neighbour {
     fn seen_by<G: Game>(player: &mut UdpPlayer<G>) -> impl Iterator<Item = (Self, [f64; 3])> {
         let seen = player.neighbours();
         seen.map(|it| {
-            (Neighbour { session: it.session, appearance: it.appearance }, it.position_mm)
+            let (session, appearance, outfit) = (it.session, it.appearance, it.outfit);
+            (Neighbour { session, appearance, outfit }, it.position_mm)
         })
     }
 }

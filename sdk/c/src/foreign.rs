@@ -12,7 +12,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
     Appearance, EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES,
-    Movement, Playtest, Presence, SessionId, SurroundingsLayout, decode,
+    Movement, Outfit, Playtest, Presence, SessionId, SurroundingsLayout, decode,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -155,6 +155,15 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
 
     fn appearance(&self, state: &State) -> Appearance {
         self.0.appearance(state)
+    }
+
+    fn outfit(&self, state: &State) -> Outfit {
+        self.0.outfit(state)
+    }
+
+    #[inline]
+    fn priority(&self, viewer: &Presence, other: &Presence) -> u8 {
+        self.0.priority(viewer, other)
     }
 
     fn visibility(&self, state: &State) -> u64 {

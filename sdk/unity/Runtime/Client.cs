@@ -31,10 +31,10 @@ namespace Surefoot
         }
 
         /// <summary>The other players in view, in order of ID, as of the last frame.</summary>
-        public List<Neighbour> Neighbours { get; } = new List<Neighbour>(Native.MaxNeighbours);
+        public List<Neighbour> Neighbours { get; } = new List<Neighbour>();
 
         /// <summary>The same for the figures that your own servers stream.</summary>
-        public List<Neighbour> Figures { get; } = new List<Neighbour>(Native.MaxNeighbours);
+        public List<Neighbour> Figures { get; } = new List<Neighbour>();
 
         /// <summary>How many ticks the last frame had. Until one has had any, keep a button that was only tapped.</summary>
         public int TicksInLastFrame { get; private set; }
@@ -105,6 +105,13 @@ namespace Surefoot
             Native.surefoot_client_leave(client);
             Native.surefoot_client_send(client, Now);
             client.Dispose();
+        }
+
+        /// <summary>Fills in the 24 bytes of a neighbour's outfit. False if that player was not in the last frame.</summary>
+        public bool TryGetOutfit(ulong session, byte[] outfit)
+        {
+            if (outfit.Length < Native.OutfitBytes) throw new ArgumentException("an outfit has 24 bytes", nameof(outfit));
+            return Native.Check(Native.surefoot_client_outfit(client, session, outfit));
         }
 
         void CopySeen(UIntPtr count, List<Neighbour> to)

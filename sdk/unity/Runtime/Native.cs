@@ -9,8 +9,9 @@ namespace Surefoot
     {
         /// <summary>Your game's library, as surefoot.dll or libsurefoot.so.</summary>
         const string Library = "surefoot";
-        public const uint AbiVersion = 5;
-        public const int MaxNeighbours = 128;
+        public const uint AbiVersion = 6;
+        public const int MaxNeighbours = 2560;
+        public const int OutfitBytes = 24;
 
         /// <summary>Throws if the call failed. Otherwise says whether it gave anything.</summary>
         public static bool Check(Result result)
@@ -39,6 +40,7 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_predicted(ClientHandle client, IntPtr state, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_confirmed(ClientHandle client, IntPtr state, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_neighbours(ClientHandle client, ulong now, [Out] Neighbour[] neighbours, UIntPtr capacity, out UIntPtr count);
+        [DllImport(Library)] public static extern Result surefoot_client_outfit(ClientHandle client, ulong session, [Out] byte[] outfit);
         [DllImport(Library)] public static extern Result surefoot_client_figures(ClientHandle client, ulong now, [Out] Neighbour[] figures, UIntPtr capacity, out UIntPtr count);
     }
 

@@ -15,7 +15,7 @@ pub use determinism::{assert_same_in_wasm, build_wasm};
 pub use module::Module;
 use serde::de::DeserializeOwned;
 pub use serde_json::{self, Value, json};
-use surefoot_game::{Appearance, Game};
+use surefoot_game::{Appearance, Game, Outfit};
 
 /// The input of a page's game.
 pub type InputOf<P> = <<P as Page>::Game as Game>::Input;
@@ -48,7 +48,12 @@ pub trait Page {
         json!({})
     }
 
-    /// The same, for one of `Client.figures()`, which the studio's servers stream.
+    /// What a neighbour's pose has as its `outfit`. With null, it has no such field.
+    fn outfit(_outfit: Outfit) -> Value {
+        Value::Null
+    }
+
+    /// As `figure`, for one of `Client.figures()`, which the studio's servers stream.
     fn streamed_figure(appearance: Appearance) -> Value {
         Self::figure(appearance)
     }

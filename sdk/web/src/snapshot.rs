@@ -42,7 +42,14 @@ pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
         let moment = (it.tick, has_world_time.then_some(it.tick));
         json!([it.session.to_string(), placed(fields(it.appearance), moment, it.position_mm)])
     };
-    let neighbours = Value::from_iter(player.neighbours(now).map(|it| pair(it, P::figure)));
+    let dressed = |it: Neighbour| {
+        let (mut pair, outfit) = (pair(it, P::figure), P::outfit(it.outfit));
+        if !outfit.is_null() {
+            pair[1]["outfit"] = outfit;
+        }
+        pair
+    };
+    let neighbours = Value::from_iter(player.neighbours(now).map(dressed));
     let figures = player.figures(now).map(|it| pair(it, P::streamed_figure)).collect();
     Value::from_iter([("neighbours", neighbours), ("figures", figures)])
 }

@@ -2,6 +2,7 @@
 
 use arbitrary::Arbitrary;
 use surefoot_view::{FigureNews, Frame, Revision};
+use surefoot_wire::view::{CodedView, MAX_HANDLES, Roster};
 
 use crate::edit::Edit;
 use crate::targets::MOVES;
@@ -35,6 +36,11 @@ enum Move {
         encrypted: bool,
         edit: Edit,
     },
+    /// Any entries at all, straight to a roster.
+    Entries {
+        stream: u8,
+        entries: Vec<u8>,
+    },
     SetViewRate(u8),
     Stream {
         source: u8,
@@ -52,10 +58,18 @@ enum Move {
 pub fn views(bytes: &[u8]) {
     let mut rig = Rig::new(2, (0..40).map(|place| [place * 3_000, 0, 0]));
     rig.run(30, |_| {});
-    let key = rig.pass.key;
+    let (key, mut roster) = (rig.pass.key, Roster::default());
     for next in crate::script(bytes, MOVES) {
         match next {
             Move::Wait(ticks) => rig.run((ticks / 8).into(), |_| {}),
+            Move::Entries { stream, entries } => {
+                let (stream, number) =
+                    (u32::from(stream / 128) + 1, roster.ack().newest.wrapping_add(1));
+                let coded =
+                    CodedView { stream, number, tick: 0, is_partial: true, entries: &entries };
+                let in_view = roster.read(&coded).map_or(0, |it| it.sessions().count());
+                assert!(in_view <= 2 * MAX_HANDLES);
+            }
             Move::SetViewRate(hz) => rig.set_view_rate(hz.into()),
             Move::Stream { source, figures: [(a, here), (b, there)] } => {
                 rig.stream(&source.to_string(), [(a.into(), here), (256 + u64::from(b), there)]);

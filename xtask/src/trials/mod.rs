@@ -1,5 +1,6 @@
 //! Runs a whole suite of the lab's trials at full size, and prints one line for each.
 
+mod crowd;
 mod ferry;
 mod full_server;
 mod line;
@@ -100,6 +101,12 @@ impl Lab {
             }
             Ok(report) if self.is_full_server => {
                 let (line, misses) = (line::of(&report), full_server::misses(&report));
+                let passed = report["passed"] == true && misses.is_empty();
+                (passed, misses.iter().fold(line, |line, miss| format!("{line}; {miss}")))
+            }
+            Ok(report) if trial.name.starts_with("crowd-") => {
+                let line = format!("{}, {}", crowd::line(&report), line::of(&report));
+                let misses = crowd::misses(&trial.name, &report);
                 let passed = report["passed"] == true && misses.is_empty();
                 (passed, misses.iter().fold(line, |line, miss| format!("{line}; {miss}")))
             }

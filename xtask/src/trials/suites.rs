@@ -69,6 +69,8 @@ pub enum Suite {
     TwoCrashes,
     /// Puck's ferry in two browsers, and its door and its plate under load, each through a kill.
     World,
+    /// Views in a crowd, at 100 ms with 1% loss. `crowd-square`, with 20,000 players, takes 32 cores.
+    Crowd,
     /// Puck's 14 servers become 6 and then 14 again, three times, while facts change.
     Scaling,
     /// 50,000 direct players on one server for two minutes, and then its kill. It takes 32 cores.
@@ -110,6 +112,7 @@ impl Suite {
             Suite::FullServer => {
                 vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]
             }
+            Suite::Crowd => super::crowd::TRIALS.map(|(it, flags)| each(it, "", flags)).into(),
             Suite::Patch => vec![patches()],
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),

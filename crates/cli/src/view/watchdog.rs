@@ -34,6 +34,9 @@ const CONTROLS: usize = 8;
 /// Time for a request to tell each server of a new bar.
 const TELL_SERVERS_FOR: Duration = Duration::from_millis(150);
 
+/// One player can fail on several threads at once. Only one watchdog at a time acts on that.
+static ACTING: Mutex<()> = Mutex::new(());
+
 /// Which call of `may_see` a thread is in. Only that thread writes it.
 #[derive(Default)]
 pub struct Asking {
@@ -114,7 +117,7 @@ pub fn watch_this_thread<G: Game>(
 impl<G: Game> Watchdog<G> {
     fn run(mut self, mut lookout: Lookout<u64>) {
         let mut long_looks = 0u64;
-        while !self.has_lost_thread {
+        loop {
             let finding = lookout.look(|| self.asking.current_call());
             long_looks = long_looks << 1 | u64::from(matches!(finding, Finding::Long { .. }));
             match (finding, self.asking.current_pair()) {
@@ -126,19 +129,31 @@ impl<G: Game> Watchdog<G> {
                 }
                 (Finding::Stuck(call, _), _) if self.asking.current_call() != Some(call) => {}
                 (Finding::Crashed(how) | Finding::Stuck(_, how), Some((kind, pair))) => {
+                    let _acting = ACTING.lock();
                     self.has_lost_thread = true;
                     self.bar_culprits(kind, pair, &how);
+                    self.start_afresh_if_need_be();
                 }
                 (Finding::Long { .. }, Some((kind, pair)))
                     if long_looks.count_ones() >= LONG_LOOKS =>
                 {
                     long_looks = 0;
-                    if self.fails(kind, pair) {
+                    let _acting = ACTING.lock();
+                    let is_barred =
+                        self.board.bars.lock().covers(kind, pair[0].session, pair[1].session);
+                    if !is_barred && self.fails(kind, pair) {
                         self.bar_culprits(kind, pair, "it is slow");
                     }
+                    self.start_afresh_if_need_be();
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn start_afresh_if_need_be(&self) {
+        if !self.has_lost_thread {
+            return;
         }
         tracing::error!("starting afresh");
         std::thread::sleep(TELL_SERVERS_FOR);

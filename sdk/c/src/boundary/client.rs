@@ -93,6 +93,23 @@ pub unsafe extern "C" fn surefoot_client_figures(
     unsafe { copy_seen(client, |it| it.figures(Time(now_ns)), (figures, capacity), count) }
 }
 
+/// Writes the `SUREFOOT_OUTFIT_BYTES` of one of the players that `surefoot_client_neighbours` last
+/// gave. For anybody else the result is `NOTHING`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_outfit(
+    client: Option<&mut SurefootClient>,
+    session: u64,
+    outfit: *mut u8,
+) -> SurefootResult {
+    with(client, |client| {
+        let to = given(std::ptr::NonNull::new(outfit))?;
+        let outfit = client.inner.outfit_of(surefoot_game::SessionId(session)).ok_or(Nothing)?;
+        // SAFETY: the header's terms.
+        unsafe { to.cast::<[u8; crate::SUREFOOT_OUTFIT_BYTES]>().write(outfit) };
+        Ok(())
+    })
+}
+
 /// Sends only about `hz` packets a second, from 25 to 100, each with several inputs. That spares the
 /// servers and the network, and delays each input by up to the time between two packets.
 #[unsafe(no_mangle)]
@@ -106,7 +123,7 @@ pub extern "C" fn surefoot_client_set_send_rate(
     })
 }
 
-/// Asks for at most `hz` views a second, from 1 to 20. Below 10 that saves bandwidth, and others are
+/// Asks for at most `hz` views a second, from 1 to 20. Fewer save bandwidth, and others are
 /// drawn later by as much as the time between two views has grown.
 #[unsafe(no_mangle)]
 pub extern "C" fn surefoot_client_set_view_rate(

@@ -20,7 +20,7 @@ use super::text;
 use crate::foreign::State;
 
 /// Rises whenever a function or a layout in this header changes.
-pub const SUREFOOT_ABI_VERSION: u32 = 5;
+pub const SUREFOOT_ABI_VERSION: u32 = 6;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
@@ -180,6 +180,17 @@ pub struct SurefootRules {
     pub may_see_figure: SurefootMaySee,
     /// How far a player can see others, from 1,000 to 900,000. 0 stands for 200,000.
     pub view_range_mm: u32,
+    /// Optional. Fills in 24 more bytes that others are shown. They are sent only when they change.
+    pub outfit:
+        Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void, bytes: *mut u8)>,
+    /// Optional. Those with a higher one are shown to `viewer` first and most often, anywhere in range.
+    pub priority: Option<
+        unsafe extern "C" fn(
+            world: *const c_void,
+            viewer: *const SurefootPresence,
+            other: *const SurefootPresence,
+        ) -> u8,
+    >,
 }
 
 /// A rule for who is shown to whom.
@@ -288,6 +299,7 @@ impl Rules {
             2 => offset_of!(SurefootRules, migrate),
             3 => offset_of!(SurefootRules, has_clock),
             4 => offset_of!(SurefootRules, appearance),
+            5 => offset_of!(SurefootRules, outfit),
             SUREFOOT_ABI_VERSION => size_of::<SurefootRules>(),
             _ => return Err(format!("`abi_version` is {abi_version}, not {SUREFOOT_ABI_VERSION}")),
         };

@@ -44,7 +44,7 @@ const BYTES_PER_USER: usize = 64 << 10;
 /// busy, and a login then waits for the store to answer it, and not for a whole crowd ahead of it.
 const READ_BACKS_AT_ONCE: usize = 32_768;
 /// One thread can check the views of about so many.
-const WATCHERS_PER_THREAD: usize = 4_000;
+const WATCHERS_PER_THREAD: usize = 1_000;
 
 /// What to generate, and against which cluster.
 pub struct Plan<'a> {

@@ -21,6 +21,7 @@ pub struct ViewPlan<'a> {
     pub program: &'a Path,
     /// For each of them.
     pub cores: &'a [Vec<usize>],
+    pub flags: &'a [String],
     /// The HTTP addresses of any servers.
     pub cluster: &'a [String],
     pub ca: Option<&'a Path>,
@@ -35,6 +36,12 @@ pub fn check_views(count: u8, scenario: &Scenario) -> Result<()> {
     Pool::check(scenario, &Target::View, count, ("view server", "--views"))
 }
 
+/// The cores of each. Rewinds and figures have threads of their own, at both ends.
+pub fn view_cores(play: &crate::cli::Play, scenario: &Scenario) -> usize {
+    let usual = if play.rewinds > 0 || play.figures.is_some() { 4 } else { 1 };
+    scenario.views.cores.map_or(usual, |it| it.get().into())
+}
+
 /// Starts them, and waits until each is being fed.
 pub fn start_views(plan: &ViewPlan) -> Result<Pool> {
     let mut views = Pool::new(Target::View);
@@ -45,6 +52,7 @@ pub fn start_views(plan: &ViewPlan) -> Result<Pool> {
         let mut command = Process::command(plan.program, cores);
         command.args(["view", "--cluster", &plan.cluster.join(","), "--secrets"]).arg(&secrets);
         command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
+        command.args(plan.flags);
         for (flag, file) in [("--ca", plan.ca), ("--world", plan.world)] {
             command.args(file.iter().flat_map(|file| [flag.as_ref(), file.as_os_str()]));
         }

@@ -65,7 +65,7 @@ impl Needs {
         let demand = options.fleet.demand(count(Action::Add), offered);
         let demand = Demand {
             views: play.views.into(),
-            wide_views: play.rewinds > 0 || play.figures.is_some(),
+            view_cores: rig::view_cores(play, scenario),
             ..demand
         };
         let cores = Cores::divide(&allowed_cores()?, demand);

@@ -11,6 +11,7 @@ use super::timetable::Act;
 use super::{Phase, VirtualUser};
 use crate::scenario::{Behaviour, Population, unit};
 use crate::stage::{RECOVERY, Socket, Stage};
+use crate::views::Watching;
 use crate::{NEVER, OfflinePlayers};
 
 /// The read-back waits this long, so that it cannot make anyone's last input late.
@@ -197,7 +198,13 @@ impl<G: Playtest> VirtualUser<G> {
             is_being_read: false,
             was_wronged: false,
             releases: 0,
-            page: stage.ledger.as_ref().map(|ledger| ledger.open_page(id, self.device.mtu)),
+            page: stage.ledger.as_ref().map(|ledger| {
+                ledger.open_page(
+                    id,
+                    self.device.mtu,
+                    Watching::of(&stage.scenario, kind, self.place),
+                )
+            }),
         });
     }
 

@@ -5,6 +5,7 @@ mod mtu;
 mod parse;
 mod population;
 mod value;
+mod views;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use population::{
 };
 pub use value::{Moments, Rate, Share, Span, Windows};
 pub(crate) use value::{seconds, unit};
+pub use views::Views;
 
 /// The network that needs no table: no delay and no loss.
 const CLEAN: &str = "clean";
@@ -51,6 +53,8 @@ pub struct Scenario {
     /// At least one.
     #[serde(rename = "population", deserialize_with = "value::tables")]
     pub populations: Vec<Population>,
+    /// It matters only in a run with view servers.
+    pub views: Views,
     /// Makes every client impatient.
     pub join_retry: Option<JoinRetry>,
     /// Strangers.
@@ -77,6 +81,7 @@ impl Default for Scenario {
             measure_from_s: 0.0,
             defaults: Population::default(),
             networks: BTreeMap::new(),
+            views: Views::default(),
             populations: vec![Population::default()],
             join_retry: None,
             outsiders: Vec::new(),

@@ -48,6 +48,10 @@ impl FromStr for Scenario {
             let key = if scenario.duration_s == 0.0 { "duration_s" } else { "measure_from_s" };
             return Err(source.error(key, 0, key, "nothing would be measured".into()));
         }
+        if scenario.views.network.as_ref().is_some_and(|it| !scenario.networks.contains_key(it)) {
+            let problem = "there is no [network.NAME] table of this name";
+            return Err(source.error("views", 0, "network", problem.into()));
+        }
         check_populations(&scenario, &source)?;
         check_references(&scenario, &source)?;
         check_fault_keys(&scenario, &source)?;

@@ -15,10 +15,13 @@ use surefoot_wire::view::session_of;
 use super::figures::FigureJudge;
 use super::judge::{Judge, Received, ViewTally};
 use super::ledger::{Ledger, Page};
+use super::screen::Screen;
 use crate::Scenario;
+use crate::link::{Link, Way};
+use crate::scenario::Network;
 
 /// Each watcher gets a turn this often, as it would at each of a game's frames.
-const FRAME: Duration = Duration::from_millis(20);
+const FRAME: Duration = Duration::from_micros(16_667);
 /// By then a player has nearly always heard of its own state.
 const JUDGE_AFTER: Duration = Duration::from_millis(100);
 /// Longer than a failover.
@@ -37,6 +40,8 @@ pub struct Audience<G> {
     pages_seen: usize,
     servers: Vec<SocketAddr>,
     ends_at: Time,
+    /// What views cross, unless that is perfect.
+    network: Option<Network>,
     seats: HashMap<SessionId, Seat>,
     turns: VecDeque<(Time, SessionId)>,
     /// Each with when it is next to be tried.
@@ -52,6 +57,10 @@ struct Seat {
     /// The present connection's key, and its last view or else its first state.
     served: Option<(Key, Time)>,
     figures_at: Option<Time>,
+    framed_at: Time,
+    /// It is read at each frame, as a game reads its socket.
+    link: Option<Link>,
+    screen: Option<Box<Screen>>,
 }
 
 impl<G: Game> Audience<G> {
@@ -76,6 +85,7 @@ impl<G: Game> Audience<G> {
             pages_seen: 0,
             servers,
             ends_at: scenario.duration().into(),
+            network: scenario.views.network.as_ref().map(|it| scenario.networks[it].clone()),
             seats: HashMap::default(),
             turns: VecDeque::new(),
             unjudged: VecDeque::new(),
@@ -96,21 +106,20 @@ impl<G: Game> Audience<G> {
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, packet: &mut [u8]) {
         let seat = session_of(packet).ok().and_then(|session| self.seats.get_mut(&session));
         let Some(seat) = seat.filter(|_| now < self.ends_at) else { return };
-        let received = |view, is_of_figures| {
-            (now + JUDGE_AFTER, Received { by: seat.page.session, at: now, view, is_of_figures })
-        };
+        if now >= self.judge.measure_from {
+            self.judge.tally.timed.datagrams += 1;
+            self.judge.tally.timed.bytes += packet.len() as u64;
+        }
+        if let Some((screen, (key, _))) = seat.screen.as_mut().zip(seat.served) {
+            screen.note_sent(now, &key, packet, &mut self.judge);
+        }
         if !seat.page.mtu.carries(from, packet) {
             self.judge.tally.too_large += 1;
-        } else if let Ok(Some(view)) = seat.watcher.handle_datagram(now, from, packet) {
-            seat.served.iter_mut().for_each(|(_, at)| *at = now);
-            self.judge.tally.views += 1;
-            self.judge.tally.bytes += packet.len() as u64;
-            self.unjudged.push_back(received(view, false));
-        } else if let Some(figures) =
-            seat.watcher.take_figures().filter(|it| it.sessions().next().is_some())
-        {
-            seat.figures_at = Some(now);
-            self.unjudged.push_back(received(figures, true));
+        } else if let Some(link) = &mut seat.link {
+            link.enter(now, Way::Down, from, packet);
+        } else {
+            let taken = seat.take(now, from, packet, &mut self.judge);
+            self.unjudged.extend(taken.map(|it| (now + JUDGE_AFTER, it)));
         }
     }
 
@@ -148,7 +157,11 @@ impl<G: Game> Audience<G> {
             if self.pages_seen % parts == part {
                 let session = page.session;
                 let watcher = Watcher::new(self.servers.clone(), self.rng.any()).with_figures();
-                self.seats.insert(session, Seat { page, watcher, served: None, figures_at: None });
+                let link = self.network.as_ref().map(|it| Link::new(it, &mut self.rng));
+                let (screen, served, figures_at) =
+                    (page.watching.draws.then(Box::default), None, None);
+                let seat = Seat { page, watcher, served, figures_at, framed_at: now, link, screen };
+                self.seats.insert(session, seat);
                 self.turns.push_back((now + FRAME, session));
             }
             self.pages_seen += 1;
@@ -162,10 +175,24 @@ impl<G: Game> Audience<G> {
         send: &mut impl FnMut(SocketAddr, &[u8]),
     ) {
         let seat = self.seats.get_mut(&session).expect("each turn has a seat");
-        let (pass, confirmed) = {
+        while let Some(mut parcel) = seat.link.as_mut().and_then(|it| it.pop(now)) {
+            match parcel.way {
+                Way::Up => send(parcel.endpoint, &parcel.bytes),
+                Way::Down => {
+                    let taken = seat.take(now, parcel.endpoint, &mut parcel.bytes, &mut self.judge);
+                    self.unjudged.extend(taken.map(|it| (now + JUDGE_AFTER, it)));
+                }
+            }
+            seat.link.as_mut().expect("the parcel came out of it").recycle(parcel);
+        }
+        let frame = now - std::mem::replace(&mut seat.framed_at, now);
+        let (pass, confirmed, viewer) = {
             let trail = seat.page.trail.lock();
-            (trail.pass, trail.confirmed)
+            (trail.pass, trail.confirmed, seat.screen.as_ref().and_then(|_| trail.newest()))
         };
+        if let Some((screen, viewer)) = seat.screen.as_mut().zip(viewer) {
+            screen.draw(now, &seat.page, &viewer, &mut self.judge);
+        }
         let (Some((pass, _)), Some((_, confirmed_at))) = (pass, confirmed) else { return };
         let same_connection = seat.served.filter(|(key, _)| *key == pass.key);
         seat.figures_at = same_connection.and(seat.figures_at);
@@ -177,14 +204,50 @@ impl<G: Game> Audience<G> {
                 figures.tally.pause_max = figures.tally.pause_max.max(now - at);
             }
         }
-        self.packet.clear();
-        if now - confirmed_at < JUDGE_WITHIN
-            && let Some(to) = seat.watcher.poll_transmit(now, &pass, &mut self.packet)
-        {
-            match seat.page.mtu.carries(to, &self.packet) {
-                true => send(to, &self.packet),
-                false => self.judge.tally.too_large += 1,
-            }
+        if now - confirmed_at >= JUDGE_WITHIN {
+            return;
         }
+        self.packet.clear();
+        let to = seat.watcher.poll_transmit(now, &pass, &mut self.packet);
+        if now >= self.judge.measure_from {
+            self.judge.tally.timed.watched += frame;
+            self.judge.tally.timed.bytes_up += self.packet.len() as u64;
+        }
+        match (to, &mut seat.link) {
+            (None, _) => {}
+            (Some(to), _) if !seat.page.mtu.carries(to, &self.packet) => {
+                self.judge.tally.too_large += 1
+            }
+            (Some(to), Some(link)) => _ = link.enter(now, Way::Up, to, &self.packet),
+            (Some(to), None) => send(to, &self.packet),
+        }
+    }
+}
+
+impl Seat {
+    /// Gives a datagram to the watcher, and returns what there is to judge.
+    fn take<G>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &mut [u8],
+        Judge { tally, measure_from, .. }: &mut Judge<G>,
+    ) -> Option<Received> {
+        let by = self.page.session;
+        let Ok(Some(view)) = self.watcher.handle_datagram(now, from, packet) else {
+            let view = self.watcher.take_figures().filter(|it| it.sessions().next().is_some())?;
+            self.figures_at = Some(now);
+            return Some(Received { by, at: now, view, is_of_figures: true });
+        };
+        self.served.iter_mut().for_each(|(_, at)| *at = now);
+        self.screen.iter_mut().for_each(|it| it.handle_view(now, &view));
+        tally.views += 1;
+        tally.bytes += packet.len() as u64;
+        if now >= *measure_from {
+            tally.timed.views += 1;
+            tally.timed.sightings += view.neighbours.len() as u64;
+            tally.timed.in_view += (view.neighbours.len() + view.unsighted.len()) as u64;
+        }
+        Some(Received { by, at: now, view, is_of_figures: false })
     }
 }

@@ -12,6 +12,7 @@ use surefoot_wire::view::Range;
 
 use super::figures::FigureJudge;
 use super::ledger::{Entry, Page};
+use super::screen::{ScreenReport, ScreenTally};
 use crate::tally::Spread;
 
 /// So many of the nearest must be in every view.
@@ -33,8 +34,25 @@ pub struct ViewTally {
     pub(super) views: u64,
     pub(super) bytes: u64,
     pub(super) too_large: u64,
+    pub(super) timed: Timed,
+    pub(super) screens: ScreenTally,
     pub(super) players: Sightings,
     pub(super) figures: Option<Sightings>,
+}
+
+/// What has been counted since the scenario's `measure_from_s`.
+#[derive(Default)]
+pub(super) struct Timed {
+    /// Summed over the clients.
+    pub watched: Duration,
+    /// As they left the view servers, of every kind.
+    pub datagrams: u64,
+    pub bytes: u64,
+    pub bytes_up: u64,
+    /// As clients took them.
+    pub views: u64,
+    pub in_view: u64,
+    pub sightings: u64,
 }
 
 /// What has been counted of the players, or of the figures, that clients were sent.
@@ -58,10 +76,17 @@ pub struct ViewReport {
     pub players: SightingReport,
     pub received: u64,
     pub bytes_per_view: f64,
+    pub views_per_s: f64,
+    pub bytes_per_s: f64,
+    pub bytes_up_per_s: f64,
+    pub in_view: f64,
+    pub sightings_per_view: f64,
     pub datagrams_too_large: u64,
     pub cpu_s: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub figures: Option<SightingReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drawn: Option<ScreenReport>,
 }
 
 /// The keys that players and figures have alike.
@@ -236,19 +261,41 @@ impl Sightings {
     }
 }
 
+impl Timed {
+    fn merge(&mut self, other: &Timed) {
+        self.watched += other.watched;
+        self.datagrams += other.datagrams;
+        self.bytes += other.bytes;
+        self.bytes_up += other.bytes_up;
+        self.views += other.views;
+        self.in_view += other.in_view;
+        self.sightings += other.sightings;
+    }
+}
+
 impl ViewTally {
     /// Adds another audience's count.
     pub fn merge(&mut self, other: ViewTally) {
         self.views += other.views;
         self.bytes += other.bytes;
         self.too_large += other.too_large;
+        self.timed.merge(&other.timed);
+        self.screens.merge(&other.screens);
         self.players.merge(other.players);
         other.figures.into_iter().for_each(|it| self.figures.get_or_insert_default().merge(it));
     }
 
     /// `cpu_s` is what the view servers used.
     pub fn report(self, cpu_s: f64) -> ViewReport {
+        let per_s = |count: u64| count as f64 / self.timed.watched.as_secs_f64().max(1e-3);
+        let per_view = |count: u64| count as f64 / self.timed.views.max(1) as f64;
         ViewReport {
+            views_per_s: per_s(self.timed.datagrams),
+            bytes_per_s: per_s(self.timed.bytes),
+            bytes_up_per_s: per_s(self.timed.bytes_up),
+            in_view: per_view(self.timed.in_view),
+            sightings_per_view: per_view(self.timed.sightings),
+            drawn: self.screens.report(),
             players: self.players.report(),
             received: self.views,
             bytes_per_view: self.bytes as f64 / self.views.max(1) as f64,
@@ -277,10 +324,18 @@ impl fmt::Display for ViewReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let ViewReport { received, bytes_per_view: bytes, cpu_s, .. } = self;
         writeln!(f, "views: {received} of {bytes:.0} bytes, for {cpu_s:.1} s of CPU")?;
+        let ViewReport { views_per_s, bytes_per_s, bytes_up_per_s, in_view, .. } = self;
+        let sent = self.sightings_per_view;
+        writeln!(f, "  each client: {in_view:.1} in view, of whom {sent:.1} are in each")?;
+        writeln!(
+            f,
+            "  a second: {views_per_s:.1} datagrams, {bytes_per_s:.0} bytes, {bytes_up_per_s:.0} up"
+        )?;
         if self.datagrams_too_large > 0 {
             writeln!(f, "  dropped as too large for the MTU: {}", self.datagrams_too_large)?;
         }
         write!(f, "  positions: {}", self.players)?;
+        self.drawn.iter().try_for_each(|drawn| write!(f, "\ndrawn: {drawn}"))?;
         self.figures.iter().try_for_each(|figures| write!(f, "\nfigures: {figures}"))
     }
 }

@@ -9,7 +9,7 @@ use surefoot_client::{Client, ViewPass};
 use surefoot_game::{Game, Presence, SessionId, TICK, Time};
 
 use super::Herd;
-use crate::scenario::Mtu;
+use crate::scenario::{Mtu, Network, Population, Scenario, seconds};
 
 /// About five seconds. A power of two, so that the low bits of a tick find its place.
 const TICKS_KEPT: usize = 512;
@@ -25,7 +25,30 @@ pub(crate) struct Page {
     pub session: SessionId,
     /// Of the player's network, which its views cross too.
     pub mtu: Mtu,
+    pub watching: Watching,
     pub trail: Mutex<Trail>,
+}
+
+/// How one player watches, and how late it is seen.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Watching {
+    pub draws: bool,
+    /// The least delay of the network that its views cross, and of that of its inputs.
+    pub views_one_way: Duration,
+    pub inputs_one_way: Duration,
+}
+
+impl Watching {
+    /// For the `place`th player of a population.
+    pub fn of(scenario: &Scenario, population: &Population, place: u32) -> Watching {
+        let one_way = |it: &Network| seconds(it.rtt_ms.low / 2e3);
+        let of = |name| scenario.networks.get(name).map(one_way).unwrap_or_default();
+        Watching {
+            draws: place < scenario.views.drawing,
+            views_one_way: scenario.views.network.as_ref().map(of).unwrap_or_default(),
+            inputs_one_way: of(&population.network),
+        }
+    }
 }
 
 pub(crate) struct Trail {
@@ -53,10 +76,10 @@ impl Ledger {
         Ledger { pages: Mutex::default(), herd }
     }
 
-    pub(crate) fn open_page(&self, session: SessionId, mtu: Mtu) -> Arc<Page> {
+    pub(crate) fn open_page(&self, session: SessionId, mtu: Mtu, watching: Watching) -> Arc<Page> {
         let entries = vec![None; TICKS_KEPT];
         let trail = Trail { entries, confirmed: None, pass: None, client: 0, run: 0 }.into();
-        let page = Arc::new(Page { session, mtu, trail });
+        let page = Arc::new(Page { session, mtu, watching, trail });
         self.pages.lock().push(page.clone());
         page
     }
@@ -117,6 +140,10 @@ impl Page {
 impl Trail {
     pub fn saved(&self, tick: u32) -> Option<&Entry> {
         self.entry(tick).filter(|it| it.predicted_in.is_none())
+    }
+
+    pub fn newest(&self) -> Option<Presence> {
+        self.entry(self.confirmed?.0).map(|it| it.presence)
     }
 
     /// Whether the player's own client has yet to hear of this tick.

@@ -9,10 +9,12 @@ mod herd;
 mod judge;
 mod ledger;
 mod rewinds;
+mod screen;
 
 pub use audience::Audience;
 pub use herd::Herd;
 pub use judge::{Quantiles, SightingReport, ViewReport, ViewTally, objection, true_nearest};
 pub use ledger::Ledger;
-pub(crate) use ledger::Page;
+pub(crate) use ledger::{Page, Watching};
 pub use rewinds::{RewindJudge, RewindReport, Shooter};
+pub use screen::ScreenReport;

@@ -1,6 +1,6 @@
 //! The calls of a game's table that decide what views show.
 
-use surefoot_game::{Appearance, DEFAULT_VIEW_RANGE_MM, Presence};
+use surefoot_game::{Appearance, DEFAULT_VIEW_RANGE_MM, Outfit, Presence};
 
 use super::{SurefootMaySee, SurefootRules, World, filled, to_read};
 use crate::foreign::State;
@@ -18,14 +18,23 @@ pub struct SurefootPresence {
     pub appearance: [u8; 8],
     /// From `visibility`.
     pub visibility: u64,
+    /// From `outfit`.
+    pub outfit: [u8; 24],
 }
 
 impl From<&Presence> for SurefootPresence {
     #[inline]
     fn from(
-        &Presence { session, tick, position_mm, appearance, visibility, .. }: &Presence,
+        &Presence { session, tick, position_mm, appearance, outfit, visibility }: &Presence,
     ) -> Self {
-        SurefootPresence { session: session.0, tick: tick.0, position_mm, appearance, visibility }
+        SurefootPresence {
+            session: session.0,
+            tick: tick.0,
+            position_mm,
+            appearance,
+            visibility,
+            outfit,
+        }
     }
 }
 
@@ -41,6 +50,21 @@ impl World {
         filled(self.table.appearance, |appearance, bytes| unsafe {
             appearance(self.world, to_read(state), bytes.cast())
         })
+    }
+
+    pub fn outfit(&self, state: &State) -> Outfit {
+        // SAFETY: the table's terms, and the parent module's buffers.
+        filled(self.table.outfit, |outfit, bytes| unsafe {
+            outfit(self.world, to_read(state), bytes.cast())
+        })
+    }
+
+    #[inline]
+    pub fn priority(&self, viewer: &Presence, other: &Presence) -> u8 {
+        // SAFETY: the table's terms, and both copies outlive the call.
+        self.table
+            .priority
+            .map_or(0, |call| unsafe { call(self.world, &viewer.into(), &other.into()) })
     }
 
     pub fn visibility(&self, state: &State) -> u64 {

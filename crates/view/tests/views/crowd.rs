@@ -1,0 +1,149 @@
+//! How a budget is spent on a crowd, and how late it is drawn. The simulator has the faults.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_client::NeighbourEvent::Went;
+use surefoot_game::{SessionId, Tick};
+use surefoot_view::{Count, Settings};
+use surefoot_wire::Secret;
+use surefoot_wire::view::GrantKey;
+
+use crate::rig::{PARTY, Rig, Server};
+use crate::{last_view, scattered};
+
+fn at_20_hz(number: u16, nearest: usize) -> Server {
+    let interval = Duration::from_millis(50);
+    Server::with(number, |it| *it = Settings { nearest, interval, ..*it })
+}
+
+fn crowd(count: usize, nearest: usize) -> Rig {
+    let mut rig = Rig::new(1, scattered(count, 100_000));
+    rig.servers = vec![at_20_hz(0, nearest)];
+    rig
+}
+
+/// Everybody but the watcher sways by a few centimetres.
+fn sway(rig: &mut Rig) {
+    for (it, _) in &mut rig.players[1..] {
+        it.position_mm[0] += [3, -3][((it.tick.0 + it.session.0) / 20 % 2) as usize];
+        it.appearance[0] = (it.tick.0 * it.session.0 * 37) as u8;
+    }
+}
+
+fn bytes_in(rig: &mut Rig, ticks: u32, change: impl FnMut(&mut Rig)) -> u64 {
+    let before = rig.servers[0].watchers.counters()[Count::SentBytes];
+    rig.run(ticks, change);
+    rig.servers[0].watchers.counters()[Count::SentBytes] - before
+}
+
+#[test]
+fn the_nearest_are_in_every_view_and_the_furthest_in_two_a_second_within_the_budget() {
+    let mut rig = crowd(2_000, 400);
+    rig.run(300, sway);
+    rig.views.clear();
+    assert!((80_000..=91_200).contains(&bytes_in(&mut rig, 1_000, sway)));
+    let mut times = BTreeMap::<u64, usize>::new();
+    let sightings = rig.views.iter().flat_map(|(_, it)| &it.neighbours);
+    sightings.for_each(|it| *times.entry(it.session.0).or_default() += 1);
+    let by_place = Vec::from_iter(last_view(&rig).iter().map(|it| times[it]));
+    assert_eq!((rig.views.len(), &by_place[..14]), (200, &[200; 14][..]));
+    assert!(by_place[..400].iter().all(|it| *it >= 20) && by_place[399] < 40, "{by_place:?}");
+}
+
+#[test]
+fn a_party_is_in_every_view_from_beyond_a_crowd_and_outlasts_its_view_server() {
+    let mut rig = crowd(4_000, 32);
+    for (nth, (it, _)) in rig.players.iter_mut().step_by(500).take(8).enumerate() {
+        (it.visibility, it.position_mm) = (PARTY, [nth as i64 * 28_000, 0, 0]);
+    }
+    rig.run(100, sway);
+    rig.views.clear();
+    rig.run(100, sway);
+    let mates = || (1..8).map(|nth| SessionId(nth * 500));
+    for (_, view) in &rig.views {
+        assert!(mates().all(|mate| view.neighbours.iter().any(|it| it.session == mate)));
+    }
+    rig.servers = vec![at_20_hz(0, 32)];
+    rig.events.clear();
+    rig.run(300, sway);
+    assert!(mates().all(|it| !rig.events.contains(&Went(it))), "{:?}", rig.events);
+    assert!(mates().all(|it| last_view(&rig).contains(&it.0)));
+}
+
+#[test]
+fn nobody_flickers_while_a_new_view_server_names_a_large_crowd() {
+    let mut rig = crowd(2_000, 400);
+    rig.run(300, |_| {});
+    rig.servers = vec![at_20_hz(0, 400)];
+    rig.events.clear();
+    rig.run(400, |_| {});
+    assert_eq!((&rig.events[..], last_view(&rig).len()), (&[][..], 400));
+}
+
+#[test]
+fn an_outfit_costs_bytes_only_when_it_changes_and_arrives_although_views_are_lost() {
+    let [mut bare, mut dressed] = [(); 2].map(|()| crowd(20, 32));
+    dressed.players.iter_mut().for_each(|(it, _)| it.outfit = [it.session.0 as u8; 24]);
+    let [without, with] = [&mut bare, &mut dressed].map(|rig| {
+        rig.run(200, |_| {});
+        bytes_in(rig, 200, |_| {})
+    });
+    assert_eq!(without, with);
+    dressed.players[7].0.outfit[23] = 99;
+    dressed.run(30, |rig| rig.down.clear());
+    dressed.run(50, |_| {});
+    assert_eq!(dressed.neighbours.iter().count(), 20);
+    assert!(
+        dressed
+            .neighbours
+            .iter()
+            .all(|it| it.outfit == dressed.players[it.session.0 as usize].0.outfit)
+    );
+}
+
+#[test]
+fn a_grant_counts_only_for_its_own_player_under_a_known_key_and_until_its_date() {
+    let [ours, other] = [1, 2].map(|it| GrantKey::new(&Secret([it; 32])));
+    for (key, session, until, in_view) in
+        [(&ours, 0, 11, 900), (&ours, 0, 10, 32), (&ours, 1, 11, 32), (&other, 0, 11, 32)]
+    {
+        let mut rig = crowd(2_000, 32);
+        rig.servers[0].watchers.honour_grants(vec![ours.clone()], 10);
+        rig.watcher.set_grant(Some(key.issue(SessionId(session), 900, until)));
+        rig.run(200, |_| {});
+        assert_eq!(rig.neighbours.iter().count(), in_view);
+        rig.servers[0].watchers.honour_grants(vec![ours.clone()], 11);
+        rig.run(200, |_| {});
+        assert!(rig.neighbours.iter().count() <= 40);
+    }
+}
+
+#[test]
+fn the_delay_follows_the_rate_of_views() {
+    for (hz, behind_ticks) in [(20, 7.0..13.0), (10, 17.0..26.0), (5, 25.0..41.0)] {
+        let mut rig = crowd(1, 32);
+        rig.set_view_rate(hz);
+        rig.run(300, |_| {});
+        rig.run(100, |rig| {
+            let behind =
+                rig.players[1].0.tick.0 as f64 - rig.neighbours.iter().next().unwrap().tick;
+            assert!(behind_ticks.contains(&behind), "{behind} ticks at {hz} Hz");
+        });
+    }
+}
+
+#[test]
+fn a_neighbour_in_slowed_time_is_drawn_at_its_own_pace_without_stops() {
+    for percent in [80, 50, 25, 10] {
+        let (mut rig, mut drawn) = (crowd(1, 32), Vec::new());
+        rig.run(900, |rig| {
+            rig.players[1].0.tick = Tick(rig.now.millis() / 10 * percent / 100);
+            drawn.extend(rig.neighbours.iter().map(|it| it.tick));
+        });
+        let pace = percent as f64 / 100.0;
+        for step in drawn[400..].windows(2).map(|it| it[1] - it[0]) {
+            assert!((0.7 * pace..1.3 * pace).contains(&step), "{step} at {percent}%");
+        }
+    }
+}
