@@ -38,6 +38,18 @@ static bool may_see(const void *world, const SurefootPresence *viewer, const Sur
     return viewer->visibility == other->visibility;
 }
 
+/* Its last byte is the banner of the copy. */
+static void outfit(const void *world, const void *state, uint8_t *bytes) {
+    (void)world;
+    bytes[SUREFOOT_OUTFIT_BYTES - 1] = (uint8_t)((const State *)state)->instance;
+}
+
+/* However crowded the dungeon, everybody keeps its first two players in view. */
+static uint8_t priority(const void *world, const SurefootPresence *viewer, const SurefootPresence *other) {
+    (void)world, (void)viewer;
+    return other->session < 4;
+}
+
 /* A merchant stands in every copy. */
 static bool may_see_figure(const void *world, const SurefootPresence *viewer, const SurefootPresence *figure) {
     return figure->visibility == UINT64_MAX || may_see(world, viewer, figure);
@@ -57,6 +69,8 @@ const SurefootRules *surefoot_rules(void) {
         .visibility = visibility,
         .may_see = may_see,
         .may_see_figure = may_see_figure,
+        .outfit = outfit,
+        .priority = priority,
         .view_range_mm = 50000,
     };
     return &rules;

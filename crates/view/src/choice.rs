@@ -33,6 +33,7 @@ pub(crate) struct Memory {
     /// The last player that the sweep has passed. It goes by ID, because places in the tree change
     /// with every snapshot.
     swept_to: Option<(Tile, SessionId)>,
+    has_met_all: bool,
     choices: u8,
 }
 
@@ -101,6 +102,7 @@ impl Chooser {
             may_stay.for_each(|it| _ = self.consider(sight, it.member, gave_up));
             self.sweep(sight, gave_up.then(|| hidden_budget(count)), memory);
         }
+        memory.has_met_all |= memory.swept_to.is_none();
         memory.choices = memory.choices.saturating_add(1);
         self.found.sort_unstable_by_key(|it| u64::from(!it.priority) << 56 | it.distance);
         self.has_met_priority |= self.found.first().is_some_and(|it| it.priority > 0);
@@ -114,6 +116,15 @@ impl Chooser {
         }
         shown.iter().for_each(|it| self.marks[it.member as usize] = Mark::default());
         &self.chosen
+    }
+
+    /// Whether a client's first choices may yet have to come to somebody with a priority.
+    pub fn is_still_looking(&self, memory: &Memory) -> bool {
+        !memory.has_met_all && self.sweeps_in_earnest(memory)
+    }
+
+    fn sweeps_in_earnest(&self, memory: &Memory) -> bool {
+        self.has_met_priority || memory.choices < FIRST_CHOICES
     }
 
     /// Looks first only a little further than sufficed last time. Returns whether it gave up.
@@ -147,7 +158,7 @@ impl Chooser {
     ) {
         let most = match hidden_left {
             Some(_) => SWEPT_PAST_HIDDEN,
-            None if self.has_met_priority || memory.choices < FIRST_CHOICES => SWEPT,
+            None if self.sweeps_in_earnest(memory) => SWEPT,
             None => SWEPT_IN_CASE,
         };
         let rest =

@@ -18,7 +18,7 @@ const FOREMOST: usize = 16;
 /// A neighbour who has waited so long goes before all but the foremost.
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
 /// A stream that has not named everybody after so many views no longer says so.
-const PARTIAL_VIEWS: u32 = 30;
+const PARTIAL_VIEWS: u32 = 50;
 /// About what a whole sighting takes.
 const WHOLE_BITS: usize = 180;
 
@@ -197,7 +197,10 @@ impl Stream {
                 None => self.handles[handle] = Handle::Gone { since: self.number },
             }
         }
-        self.write(sight, &mut shop.entries)
+        let is_looking = shop.chooser.is_still_looking(&self.memory);
+        let (view, sightings) = self.write(sight, &mut shop.entries);
+        let is_partial = (view.is_partial || is_looking) && self.number <= PARTIAL_VIEWS;
+        (CodedView { is_partial, ..view }, sightings)
     }
 
     fn choose(
@@ -344,7 +347,7 @@ impl Stream {
         self.codes = entries.better_codes();
         let entries = entries.finish();
         self.allowance_bytes -= (VIEW_OVERHEAD_BYTES + entries.len()) as isize;
-        let is_partial = has_unnamed && number <= PARTIAL_VIEWS;
+        let is_partial = has_unnamed;
         (
             CodedView { stream: self.id, number: self.number_on_wire(), tick, is_partial, entries },
             sightings,

@@ -13,9 +13,9 @@ use surefoot_wire::MAX_PACKET_BYTES;
 use super::players::{Players, may_see, rank};
 use super::{LIAR, SETTLED_AFTER, WATCHERS};
 
-const SAVED: &str = "V1";
-const COMPLETE: &str = "V2";
-const BOUNDED: &str = "V3";
+const SAVED: &str = "N1";
+const COMPLETE: &str = "N2";
+const BOUNDED: &str = "N3";
 
 /// Half a second, a turn of the slowest watcher, and the calm network's jitter.
 const SIGHTED_EVERY: Duration = Duration::from_millis(640);
