@@ -84,7 +84,7 @@ pub struct ClusterStatus {
 /// A relay's machine or a view server, as one server hears it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Contact {
-    /// Where players reach it. A relay's has no port.
+    /// A view server's, as players reach it, or the IP address from which a relay calls.
     pub address: String,
     /// How long ago it last called.
     #[schema(format = Int64)]

@@ -167,8 +167,9 @@ class Kubelet(threading.Thread):
 
 
 def rehearse(program: str, is_ipv6: bool) -> None:
-    Path("hosts").touch()
-    run("mount", "--bind", "hosts", "/etc/hosts")
+    for file, text in ("hosts", "127.0.0.1 localhost\n"), ("resolv.conf", "nameserver 127.0.0.1\n"):
+        Path(file).write_text(text)
+        run("mount", "--bind", file, f"/etc/{file}")
     run("ip", "link", "set", "lo", "up")
     start_control_plane()
     Path("world").write_text(WORLD)
