@@ -43,3 +43,22 @@ A server that has left is not waited for, and returns as a new one joins: with n
 
 - A server that had left was listed as a failover, since its last report, which said `draining`, went with its record. An existing test found that.
 - The model's first run gave a counterexample that was its own fault: a server that returned after the loss did not read the map.
+
+## What it gives
+
+All on four cores that 14 servers, etcd and the generators shared, in the dev profile. So the 20 ms were missed throughout, and say nothing.
+
+| Run | Result |
+| --- | --- |
+| `night-and-day`, 600 players, 1,000 facts of which 100 change each second | No correction. The worst pause at a shrinking was 657 ms, and 60 ms in an outage of etcd. All 12,923 changes were confirmed, the slowest 4.2 s after it was due. 12 of 8 million inputs were dropped, at one shrinking |
+| The same before that, while a compiler used those cores too | 44 corrections, a pause of 973 ms, and a change that was 6.4 s late |
+| One shrinking, 100 players, a writer of facts on each server that stays | None of 1,541 changes was refused, and the slowest took 740 ms. Where the trial's 4.2 s go is not traced: its writers queue behind each other, and some begin on servers that leave |
+| CI's small version, against servers without departures | Everybody paused for 3.6 s in the outage, and the backend's change of a fact failed |
+| The rehearsal on a control plane of 1.34, with no players, once for each family of IP | Three times, 6 servers were settled 2.1 to 2.8 s after `kubectl scale`, and 14 after 3.6 to 4.8 s |
+
+Play needs the quorum only while etcd is away, so each night of the scenario has an outage of etcd.
+
+## The world's file
+
+It was kept only because a variable outlived its use. With a file of 500 MB, a server had 542 to 550 MB of its own, and now has 39 to 50. A view server had 523 to 525, and has 19 to 21 (three runs each, in turn).
+The allocator is told to keep freed pages for a minute, so they are returned by hand. The file is still read whole at the start, so the peak is as it was.
