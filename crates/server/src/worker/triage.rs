@@ -4,6 +4,7 @@
 //! too. So the whole queue is read, and served player by player. Each player's packets stay in order,
 //! and the worker answers only the last of them. See `journal/decisions/triage.md`.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -17,37 +18,42 @@ use surefoot_wire::input::Header;
 /// The rest of a longer queue stays in the socket.
 const MOST_BYTES: usize = 4 << 20;
 const MOST_PACKETS: usize = 1 << 16;
-/// A pass serves about as much as it would take from the socket.
-const PLAYERS_A_PASS: usize = 512;
+/// A reply leaves at the end of the pass after its own, so a pass should take under a millisecond.
+const PACKETS_A_PASS: usize = 1_024;
+const PLAYERS_A_PASS: usize = 256;
 const BYTES_A_PASS: usize = 48 << 10;
-/// What promise T1 leaves for the queue, once the way to a follower and to the player is taken off.
+/// What promise T1 leaves for the queue, once those passes and the way to the player are taken off.
 const LONGEST_USEFUL_WAIT: Duration = Duration::from_millis(17);
 /// To serve a backlog player by player takes about this share of what its inputs usually take.
-const RELATIVE_COST: f32 = 0.5;
+const RELATIVE_COST: f32 = 0.75;
+
+/// The shard and the slot that a packet names.
+type Player = (u16, u16);
 
 #[derive(Default)]
 pub struct Triage {
     bytes: Vec<u8>,
     /// In order of arrival.
     packets: Vec<Held>,
-    /// Each packet that has yet to be served, after the packet that gives its player a place in the queue.
-    /// The next is the last.
-    order: Vec<(u32, u32)>,
+    /// Each player's latest packet, until they are sorted.
+    latest: HashMap<Player, u32, foldhash::fast::RandomState>,
+    /// Each player's oldest packet that has yet to be served. Once sorted, the next player is the last.
+    heads: Vec<u32>,
     /// The bytes of one pass.
     served: Vec<u8>,
 }
 
 struct Held {
-    /// The shard and the slot that it names.
-    player: Option<(u16, u16)>,
     from: PlayerAddress,
     arrived: Option<BootInstant>,
     place: Range<usize>,
+    /// The same player's next packet.
+    next: Option<u32>,
 }
 
 impl Triage {
     pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
+        self.heads.is_empty()
     }
 
     pub fn has_room(&self) -> bool {
@@ -64,13 +70,18 @@ impl Triage {
     #[inline]
     fn hold_for(
         &mut self,
-        player: Option<(u16, u16)>,
+        player: Option<Player>,
         packet: &PlayerPacket,
         arrived: Option<BootInstant>,
     ) {
+        let nth = self.packets.len() as u32;
+        match player.and_then(|it| self.latest.insert(it, nth)) {
+            Some(before) => self.packets[before as usize].next = Some(nth),
+            None => self.heads.push(nth),
+        }
         let place = self.bytes.len()..self.bytes.len() + packet.bytes.len();
         self.bytes.extend_from_slice(packet.bytes);
-        self.packets.push(Held { player, from: packet.from, arrived, place });
+        self.packets.push(Held { from: packet.from, arrived, place, next: None });
     }
 
     /// Orders what is held, which has come evenly during the last `span`. The worker's players usually
@@ -83,37 +94,39 @@ impl Triage {
         let overrun = span.mul_f32(RELATIVE_COST * busy_share).saturating_sub(TICK);
         let useful = LONGEST_USEFUL_WAIT.saturating_sub(overrun).max(TICK);
         let lost = self.packets.len() as f32 * span.saturating_sub(useful).div_duration_f32(span);
-        let players = self.packets.iter().map(|it| it.player).zip(0..);
-        let mut places = HashMap::with_hasher(foldhash::fast::RandomState::default());
-        for (player, nth) in players.clone().filter_map(|(it, nth)| Some((it?, nth))) {
-            let place = places.entry(player).or_insert(nth);
-            if *place < lost as u32 {
-                *place = nth;
+        self.heads.sort_by_cached_key(|&(mut nth)| {
+            while let Some(next) = self.packets[nth as usize].next.filter(|_| nth < lost as u32) {
+                nth = next;
             }
-        }
-        self.order.extend(players.map(|(player, nth)| (player.map_or(nth, |it| places[&it]), nth)));
-        self.order
-            .sort_unstable_by_key(|(place, nth)| !(u64::from(*place) << 32 | u64::from(*nth)));
+            Reverse(nth)
+        });
+        self.latest.clear();
     }
 
     /// The packets for one pass, each with when it arrived. Only a flood from one player is cut in two.
     pub fn take(&mut self) -> impl Iterator<Item = (PlayerPacket<'_>, Option<BootInstant>)> {
-        let (mut taken, mut players, mut last) = (Vec::new(), 0, None);
-        self.served.clear();
-        while let Some((place, nth)) = self.order.pop_if(|(place, _)| match last == Some(*place) {
-            true => self.served.len() < 2 * BYTES_A_PASS,
-            false => self.served.len() < BYTES_A_PASS && players < PLAYERS_A_PASS,
-        }) {
-            players += usize::from(last.replace(place) != Some(place));
-            let Held { from, arrived, place, .. } = &self.packets[nth as usize];
-            self.served.extend_from_slice(&self.bytes[place.clone()]);
-            taken.push((*from, *arrived, place.len()));
+        let Triage { bytes, packets, heads, served, .. } = self;
+        let (mut taken, mut players) = (Vec::with_capacity(2 * PACKETS_A_PASS), 0);
+        let has_room = |times, packets, bytes| {
+            packets < times * PACKETS_A_PASS && bytes < times * BYTES_A_PASS
+        };
+        served.clear();
+        while players < PLAYERS_A_PASS && has_room(1, taken.len(), served.len()) {
+            let mut head = heads.pop();
+            while let Some(nth) = head.filter(|_| has_room(2, taken.len(), served.len())) {
+                let Held { from, arrived, place, next } = &packets[nth as usize];
+                served.extend_from_slice(&bytes[place.clone()]);
+                taken.push((*from, *arrived, place.len()));
+                head = *next;
+            }
+            heads.extend(head);
+            players += 1;
         }
-        if self.order.is_empty() {
-            self.bytes.clear();
-            self.packets.clear();
+        if heads.is_empty() {
+            bytes.clear();
+            packets.clear();
         }
-        let mut rest = &mut self.served[..];
+        let mut rest = &mut served[..];
         taken.into_iter().filter_map(move |(from, arrived, len)| {
             Some((PlayerPacket { from, bytes: rest.split_off_mut(..len)? }, arrived))
         })
@@ -146,15 +159,15 @@ mod tests {
 
     #[test]
     fn every_packet_is_served_once_and_a_player_has_all_of_its_own_in_a_row() {
-        let mut triage = after_stall(2_000, 50, 0.5);
+        let mut triage = after_stall(500, 50, 0.5);
         let passes =
             Vec::from_iter(std::iter::from_fn(|| (!triage.is_empty()).then(|| pass(&mut triage))));
-        assert_eq!(Vec::from_iter(passes.iter().map(Vec::len)), [2_560, 2_560, 2_560, 2_320]);
+        assert_eq!(Vec::from_iter(passes.iter().map(Vec::len)), [1_025, 1_025, 450]);
         let all = passes.concat();
         assert!(all.chunks(5).all(|it| it.iter().copied().eq((0..5).map(|tick| (it[0].0, tick)))));
         let mut players = Vec::from_iter(all.iter().step_by(5).map(|it| it.0));
         players.sort_unstable();
-        assert!(players.into_iter().eq(0..2_000));
+        assert!(players.into_iter().eq(0..500));
     }
 
     #[test]
@@ -167,6 +180,6 @@ mod tests {
     #[test]
     fn a_flood_in_the_name_of_one_player_is_spread_over_passes() {
         let mut triage = after_stall(1, 600_000, 0.5);
-        assert_eq!(pass(&mut triage).len(), 2 * BYTES_A_PASS / 4);
+        assert_eq!([(); 2].map(|()| pass(&mut triage).len()), [2 * PACKETS_A_PASS; 2]);
     }
 }
