@@ -43,8 +43,8 @@ struct Writer<G: Playtest> {
     /// Of `state`.
     digest: StateDigest,
     bot: G::Bot,
-    /// The first line of the latest [`Script::play`], and the bot as it was then.
-    bot_before: (usize, G::Bot),
+    /// The first line of each of the last two calls of [`Script::play`], and the bot as it was then.
+    bots_before: [(usize, G::Bot); 2],
     /// A count of lines, and the state after them.
     bookmark: (usize, G::State),
     /// After all the lines.
@@ -68,7 +68,7 @@ impl<G: Playtest> Script<G> {
         let writer = Box::new(Writer {
             digest: StateDigest::of(bytes_of(state)),
             bot: bot.clone(),
-            bot_before: (0, bot.clone()),
+            bots_before: [(0, bot.clone()), (0, bot.clone())],
             bookmark: (0, *state),
             state: Padded::new(state),
         });
@@ -109,7 +109,8 @@ impl<G: Playtest> Script<G> {
 
     /// Adds the bot's next `count` inputs.
     pub fn play(&mut self, audit: &mut Audit<G>, count: usize) {
-        self.writer.bot_before = (self.lines.len(), self.writer.bot.clone());
+        self.writer.bots_before.swap(0, 1);
+        self.writer.bots_before[1] = (self.lines.len(), self.writer.bot.clone());
         self.extend(audit, count, G::play);
     }
 
@@ -173,7 +174,8 @@ impl<G: Playtest> Script<G> {
 
     /// Drops those lines, and puts the bookmark after the last line.
     pub fn move_bookmark(&mut self) {
-        let Writer { bookmark, state, .. } = &mut *self.writer;
+        let Writer { bookmark, state, bots_before, .. } = &mut *self.writer;
+        bots_before.iter_mut().for_each(|(line, _)| *line = line.saturating_sub(bookmark.0));
         self.confirmed_bytes -= self.codes.drain(..code_bytes(&self.lines[..bookmark.0])).len();
         self.lines.drain(..bookmark.0);
         bookmark.0 = self.lines.len();
@@ -181,8 +183,8 @@ impl<G: Playtest> Script<G> {
     }
 
     /// Steps again, from the bookmark or else from the script's `first` state.
-    /// Returns the state after `settled` lines, and the bot after `sent`, which reach into the latest
-    /// [`Script::play`].
+    /// Returns the state after `settled` lines, and the bot after `sent`, which reach into one of the
+    /// last two calls of [`Script::play`].
     pub fn replay(
         &self,
         game: &G,
@@ -192,7 +194,8 @@ impl<G: Playtest> Script<G> {
         let bookmark = self.writer.bookmark;
         let (start, mut state) = if bookmark.0 <= settled { bookmark } else { (0, *first) };
         let mut confirmed = state;
-        let (played_from, mut bot) = self.writer.bot_before.clone();
+        let bots = &self.writer.bots_before;
+        let (played_from, mut bot) = bots[usize::from(bots[1].0 <= sent)].clone();
         for (nth, line) in self.lines[..sent].iter().enumerate().skip(start) {
             if nth >= played_from {
                 game.play(&mut bot, &state);

@@ -22,6 +22,9 @@ use crate::{Audit, Checker, ClientId, Sent};
 /// How many steps are added to a script at once. More would fetch the state less often, and waste
 /// more when the player becomes a real one.
 const STEPS_AHEAD: usize = 64;
+/// A harness with time to spare adds them while so many are left. One that then stalls for as many
+/// ticks catches up without making a step.
+const RESERVE: usize = 16;
 
 /// One session's prediction and check, from [`Checker::begin_lean`] until [`Checker::end_lean`].
 /// Meanwhile the checker, the bot and the client's prediction are out of date, and must not be used.
@@ -96,6 +99,19 @@ impl<G: Playtest> Lean<G> {
         }
         self.sent += 1;
         self.predicted()
+    }
+
+    /// Whether [`Lean::write_ahead`] has anything to do.
+    #[inline]
+    pub fn runs_low(&self) -> bool {
+        self.script.lines().len() - self.sent <= RESERVE
+    }
+
+    /// Makes now the steps that [`Lean::make_input`] would soon have to.
+    pub fn write_ahead(&mut self, audit: &mut Audit<G>, checker: &mut Checker<G>) {
+        if self.runs_low() {
+            self.write_on(audit, checker);
+        }
     }
 
     /// Lengthens the script. First the checker is given the bookmark's state, which bounds the replay

@@ -153,7 +153,22 @@ impl<G: Playtest> Crowd<G> {
         self.was_steady[number].then_some(())?;
         let (player, user) = (self.steady[number].as_mut()?, &mut self.users[number]);
         self.mail.set_open(number, true);
-        player.run(now, user, &mut self.stage, &mut self.outbox)
+        let deadline = player.run(now, user, &mut self.stage, &mut self.outbox);
+        if player.runs_low() && !std::mem::replace(&mut self.is_low[number], true) {
+            self.low.push_back(number as u32);
+        }
+        deadline
+    }
+
+    /// Makes one lean player's next steps, so that its turns need not. Says whether any was waiting for that.
+    /// Nothing that is sent or judged depends on whether this is called.
+    pub fn work_ahead(&mut self) -> bool {
+        let Some(number) = self.low.pop_front().map(|it| it as usize) else { return false };
+        self.is_low[number] = false;
+        if let Some(player) = &mut self.steady[number] {
+            player.write_ahead(&mut self.users[number], &mut self.stage);
+        }
+        true
     }
 
     /// Returns its next deadline.

@@ -84,6 +84,17 @@ impl<G: Playtest> SteadyPlayer<G> {
         self.lean.prefetch();
     }
 
+    /// See [`Lean::runs_low`].
+    #[inline]
+    pub fn runs_low(&self) -> bool {
+        self.lean.runs_low()
+    }
+
+    /// See [`Lean::write_ahead`].
+    pub fn write_ahead(&mut self, user: &mut VirtualUser<G>, stage: &mut Stage<G>) {
+        self.lean.write_ahead(&mut stage.audit, &mut user.sessions[user.current].checker);
+    }
+
     /// Gives its reply a place in `opener`.
     #[inline]
     pub fn expect_reply(&self, packet: &[u8], opener: &mut Opener, place: usize) {

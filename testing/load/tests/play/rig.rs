@@ -237,6 +237,8 @@ impl Rig {
                     self.launch(now, world, false, address(part, from), to.port(), bytes);
                 });
             }
+            // A generator has time to spare in some stretches, and none in others.
+            while now.millis() % 700 < 400 && crowd.work_ahead() {}
         }
         while let Some(entry) = world.flying.first_entry().filter(|it| it.key().0 <= now) {
             let Flight { to_player, player, server, mut bytes } = entry.remove();
