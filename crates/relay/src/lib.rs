@@ -12,6 +12,7 @@
 mod connection_ids;
 pub mod counters;
 mod detours;
+mod late_paths;
 mod relay;
 mod relay_io;
 mod routes;

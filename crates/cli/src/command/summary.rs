@@ -81,8 +81,12 @@ fn lateness(server: &ServerStatus) -> Option<String> {
     let punctuality = server.punctuality()?;
     let (why, late_percent) =
         (punctuality.breach()?.advice(), 100.0 * (1.0 - punctuality.on_time_share()));
+    let remedy = match server.loads.iter().any(|it| it.lacks_room) {
+        true => " No other server has room for its players, so add one.",
+        false => "",
+    };
     Some(format!(
-        "Server {} answers {late_percent:.1}% of its inputs late: {why}.",
+        "Server {} answers {late_percent:.1}% of its inputs late: {why}.{remedy}",
         server.member.id.0
     ))
 }

@@ -32,6 +32,9 @@ const SETTLES_WITHIN: u32 = 6;
 /// The level is held for this long before the link is tried again, and for the longer time once a try has failed.
 const FIRST_HOLD: u32 = 30;
 const LATER_HOLD: u32 = 70;
+/// Each try makes some inputs late, and after so many failures the cause is no passing fault.
+const QUICK_TRIES: u32 = 6;
+const LAST_HOLD: u32 = 300;
 /// A try lowers the level by one in so many, so that it overruns the link only a little.
 const TRY_STEP: u32 = 5;
 
@@ -63,6 +66,7 @@ pub(super) struct LinkLimit {
     filled_for: u32,
     clear_for: u32,
     hold: u32,
+    failed_tries: u32,
 }
 
 impl FleetLoad {
@@ -101,11 +105,16 @@ impl LinkLimit {
         self.clear_for = if is_full || has_filled { 0 } else { self.clear_for.saturating_add(1) };
         // If the top level is needed, nobody is on time anyway, and the cause may well be a passing fault.
         if self.known.is_none() || level == TOP_LEVEL {
-            self.hold = 0;
+            (self.hold, self.failed_tries) = (0, 0);
             return None;
         }
         if has_filled {
-            self.hold = if self.hold == 0 { FIRST_HOLD } else { LATER_HOLD };
+            self.hold = match self.failed_tries {
+                0 => FIRST_HOLD,
+                1..=QUICK_TRIES => LATER_HOLD,
+                _ => LAST_HOLD,
+            };
+            self.failed_tries += 1;
         }
         let is_tried = self.clear_for >= self.hold && self.clear_for.is_multiple_of(TRY_STEP);
         match level {

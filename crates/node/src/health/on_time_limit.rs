@@ -189,3 +189,82 @@ fn affordable(load: &Load, view: &ClusterView) -> u32 {
         sessions => sessions * wanted / busy.max(1),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Incarnation, Peer, ServerId, WorkerId};
+    use crate::status::Condition;
+
+    /// A worker beside three that are half busy with 100 sessions each. Its players go as soon as it says.
+    struct Rig(OnTimeLimit, Load, Time);
+
+    const WELL: Late = Late { held_up: 0.0, all: 0.0 };
+    const STOPPED: Late = Late { held_up: 1.0, all: 1.0 };
+    const BEHIND: Late = Late { held_up: 0.0, all: 0.6 };
+
+    fn load() -> Load {
+        let (condition, sessions, shards, busy_percent) = (Condition::Fit, 100, 8, 50);
+        Load { condition, sessions, shards, busy_percent, calm: true, ..Load::default() }
+    }
+
+    impl Rig {
+        fn new() -> Rig {
+            Rig(OnTimeLimit::default(), load(), Time(0))
+        }
+
+        /// Returns the limit after so many intervals, in which the others are late for `usual` of their time.
+        fn run(&mut self, intervals: u32, usual: f32, late: impl Fn(u32) -> Late) -> Option<u32> {
+            let view = ClusterView::in_use(&[0, 1, 2, 3].map(|server| {
+                let worker = WorkerId { server: ServerId(server), index: 0 };
+                (
+                    Peer { worker, incarnation: Incarnation(1) },
+                    Load { lateness: LateShare::of(usual), ..load() },
+                )
+            }));
+            for nth in 0..intervals {
+                self.2 += INTERVAL;
+                self.0.measure(INTERVAL, late(nth));
+                self.0.review(self.2, &mut self.1, &view, false);
+                self.1.sessions = self.1.on_time_limit.unwrap_or(100).min(100);
+            }
+            self.1.on_time_limit
+        }
+    }
+
+    #[test]
+    fn one_long_stop_moves_nothing_and_stops_that_go_on_move_all() {
+        let mut rig = Rig::new();
+        rig.0.measure(50 * INTERVAL, STOPPED);
+        assert_eq!(rig.run(100, 0.0, |nth| if nth < 6 { BEHIND } else { WELL }), None);
+        assert_eq!(rig.run(12, 0.0, |_| STOPPED), Some(0));
+    }
+
+    #[test]
+    fn among_noisy_machines_only_one_that_is_far_later_loses_its_players() {
+        let limit = |share| Rig::new().run(100, 0.05, |_| Late { held_up: share, all: share });
+        assert_eq!([0.08, 0.15].map(limit), [None, Some(0)]);
+    }
+
+    #[test]
+    fn a_worker_that_is_behind_keeps_the_half_that_it_can_serve_until_it_has_time_for_more() {
+        let mut rig = Rig::new();
+        rig.1.busy_percent = 70;
+        assert_eq!(rig.run(20, 0.0, |_| BEHIND), Some(50));
+        assert_eq!(rig.run(600, 0.0, |_| WELL), Some(50));
+        rig.1.busy_percent = 25;
+        assert_eq!(rig.run(1, 0.0, |_| WELL), None);
+        assert_eq!(Rig::new().run(90, 0.0, |_| BEHIND), Some(0));
+    }
+
+    #[test]
+    fn a_worker_without_players_comes_back_and_waits_a_minute_after_a_relapse() {
+        let mut rig = Rig::new();
+        for (away, back) in [(60, 15), (590, 20)] {
+            assert_eq!(rig.run(15, 0.0, |_| STOPPED), Some(0));
+            rig.1.busy_percent = 10;
+            assert_eq!(rig.run(away, 0.0, |_| WELL), Some(0));
+            assert_eq!(rig.run(back, 0.0, |_| WELL), None);
+        }
+    }
+}

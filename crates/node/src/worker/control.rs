@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::{Game, TICK, Time};
 use surefoot_wire::Slot;
 
 use super::shards::Shards;
@@ -287,7 +287,12 @@ fn review_on_time_limit<G: Game>(cx: &mut Context<G>, sample: &Sample) {
         !vitals.reactions.is_calm || u32::from(vitals.load.busy_percent) > COMFORTABLE_PERCENT;
     let counts = is_short && (judges_links || vitals.reactions.may_send_more);
     let of_inputs = vitals.lateness.take_own_share(now) * f32::from(u8::from(counts));
-    let all = held_up.max(share(sample.behind)).max(of_inputs);
+    let inputs =
+        vitals.load.sessions.max(1) as f32 * sample.span.max(INTERVAL).div_duration_f32(TICK);
+    let at_relays = (std::mem::take(&mut vitals.late_at_relays) as f32 / inputs).min(1.0);
+    let all = held_up.max(share(sample.behind)).max(of_inputs).max(at_relays);
+    // A relay cannot tell its path from this worker's own queue.
+    let held_up = if is_short { held_up } else { held_up.max(at_relays) };
     vitals.on_time_limit.measure(sample.span, Late { held_up, all });
     let before = vitals.load.on_time_limit;
     vitals.on_time_limit.review(now, &mut vitals.load, view, !vitals.reactions.may_send_more);

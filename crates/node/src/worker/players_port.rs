@@ -177,7 +177,7 @@ impl PlayersPort {
 
     fn answer<G: Game>(
         &mut self,
-        worker: &Worker<G>,
+        worker: &mut Worker<G>,
         (now, to): (Time, SocketAddr),
         query: &Query,
     ) {
@@ -188,17 +188,20 @@ impl PlayersPort {
             if self.relays.insert(to.ip(), now).is_none() {
                 self.relays.retain(|_, at| now - *at < MISSED_FOR);
             }
+            worker.note_late_packets(query.late_packets);
             let ours = digest(worker.versions().map(|version| version.0));
             for group in (0..GROUPS).filter(|&group| ours[group] > query.digest[group]) {
                 if routes.len() < ROUTES_PER_QUERY {
-                    let shards = (group as u16..cluster.shards).step_by(GROUPS);
+                    let shards = (group as u16..cluster_info.shards).step_by(GROUPS);
                     routes.extend(shards.filter_map(|shard| worker.route(shard)));
                 }
             }
         }
         loop {
             let some = routes.split_off(routes.len().saturating_sub(Answer::MAX_ROUTES));
-            self.answers.push(to, |out| Answer { cluster_info, routes: some }.write(out));
+            self.answers.push(to, |out| {
+                Answer { cluster_info, routes: some, stamp: query.stamp }.write(out)
+            });
             if routes.is_empty() {
                 break;
             }

@@ -147,6 +147,11 @@ impl Scrape {
             ("sessions", "Sessions that the worker steps.", load.sessions),
             ("session_limit", "Sessions that it admits.", load.session_limit),
             ("session_capacity", "Sessions that would take all its time.", load.capacity),
+            (
+                "lacks_room",
+                "1 while it makes players late whom no other server has room for.",
+                load.lacks_room.into(),
+            ),
             ("overload_level", "0 while it has no standing queue.", load.level.into()),
             ("led_shards", "Shards that the worker leads.", load.shards.into()),
             ("unsaved_players", "Players that wait to be written to the store.", load.unsaved),

@@ -33,6 +33,10 @@ pub struct Query {
     pub cluster_info: Option<ClusterInfo>,
     /// Of the routes that the relay holds.
     pub digest: Digest,
+    /// The relay's time, in microseconds that wrap.
+    pub stamp: u32,
+    /// How many packets the path to this worker has made late since the last query, and its others would not have.
+    pub late_packets: u32,
 }
 
 /// From a worker, which sends at least one for each query.
@@ -42,6 +46,8 @@ pub struct Answer {
     pub cluster_info: ClusterInfo,
     /// At most [`Answer::MAX_ROUTES`].
     pub routes: Vec<(ShardId, Route)>,
+    /// The query's.
+    pub stamp: u32,
 }
 
 /// Sums versions, given in order of shard.
@@ -70,17 +76,18 @@ impl Query {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.put_option(self.cluster_info, ClusterInfo::write);
         self.digest.iter().for_each(|sum| out.put_varint(*sum));
+        out.put_u32(self.stamp);
+        out.put_varint(self.late_packets);
     }
 
     /// Reads the message.
     pub fn read(message: &[u8]) -> Result<Query, Rejected> {
         let mut reader = Reader::new(message);
-        let mut query =
-            Query { cluster_info: reader.option(ClusterInfo::read)?, digest: [0; GROUPS] };
-        for sum in &mut query.digest {
+        let (cluster_info, mut digest) = (reader.option(ClusterInfo::read)?, [0; GROUPS]);
+        for sum in &mut digest {
             *sum = reader.varint()?;
         }
-        Ok(query)
+        Ok(Query { cluster_info, digest, stamp: reader.u32()?, late_packets: reader.varint()? })
     }
 }
 
@@ -95,6 +102,7 @@ impl Answer {
             out.put_u16(shard.0);
             route.write(out);
         });
+        out.put_u32(self.stamp);
     }
 
     /// Reads the message.
@@ -103,6 +111,7 @@ impl Answer {
         Ok(Answer {
             cluster_info: ClusterInfo::read(reader)?,
             routes: reader.list(|reader| Ok((ShardId(reader.u16()?), Route::read(reader)?)))?,
+            stamp: reader.u32()?,
         })
     }
 }
