@@ -121,7 +121,11 @@ impl Load {
 impl ServerStatus {
     /// Of all its workers' inputs together. `None` if it has no players.
     pub fn punctuality(&self) -> Option<Punctuality> {
-        Punctuality::together(self.loads.iter().map(|it| (it.punctuality, it.sessions)))
+        // One that has just lost its players for it must still say why.
+        let was_late =
+            |it: &Load| it.condition == Condition::Ejected && it.punctuality.breach().is_some();
+        let weight = |it: &Load| it.sessions.max(was_late(it).into());
+        Punctuality::together(self.loads.iter().map(|it| (it.punctuality, weight(it))))
     }
 }
 

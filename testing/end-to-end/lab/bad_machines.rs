@@ -1,15 +1,20 @@
 //! Machines that stall, are slow or have a poor link. Each fault must show in the trace as what it is.
 //!
-//! The faults are far larger than a busy machine's own noise. Whether the cluster then moves the
-//! players away is not asserted.
+//! The faults are far larger than a busy machine's own noise.
 
 use crate::harness::{Report, trial};
 
+const JITTER: &str = "action = 'jitter'\ndelay_ms = [70, 90]\nevery_s = [0.2, 0.4]";
+
 fn play(target: &str, keys: &str) -> Report {
+    play_with("", target, keys)
+}
+
+fn play_with(flags: &str, target: &str, keys: &str) -> Report {
     let scenario = format!("duration_s = 11\n[[fault]]\nat_s = 2\ntarget = '{target}'\n{keys}");
     // The sample needs more players than servers on shared cores would admit.
-    let flags = "--sessions 600 --admit everyone --servers 3 --bundled --lean 0.9";
-    let report = trial(flags, &scenario);
+    let flags = format!("--sessions 600 --admit everyone --servers 3 --bundled --lean 0.9 {flags}");
+    let report = trial(&flags, &scenario);
     report.assert_nothing_lost();
     assert_eq!(report.get("/sample/inconsistent"), 0.0);
     report
@@ -39,9 +44,16 @@ fn a_slow_server_spends_its_time_waiting_for_a_core() {
 /// Only one server has it. Otherwise its followers' links would rightly take much of the blame.
 #[test]
 fn jitter_makes_inputs_late_and_the_trace_blames_the_network() {
-    let report = play("busiest", "action = 'jitter'\ndelay_ms = [70, 90]\nevery_s = [0.2, 0.4]");
+    let report = play_with("--set node.balances_players=false", "busiest", JITTER);
     report.assert_played_through(0);
     assert!(report.get("/worst_server_on_time_share") < 0.9);
     assert!(report.get("/late_causes/network") > 0.3);
     assert!(report.get("/stages_ms/network/p99") > 40.0);
+}
+
+#[test]
+fn a_server_with_a_jittery_link_loses_its_players() {
+    let report = play("busiest", JITTER);
+    report.assert_played_through(0);
+    assert!(report.get("/moves/ejection") > 0.0);
 }
