@@ -158,11 +158,15 @@ fn store(sealed: &mut [u8], body: &Block, tag: &Block) {
 }
 
 impl Unencrypted {
-    /// Appends room for a tag to the body that begins at `start`, and encrypts it now or later.
+    /// Encrypts, now or later, the body that has this start and length. The room for its tag ends `out`.
     #[inline(always)]
-    pub fn add(&mut self, key: &ShortTagKey, nonce: Nonce, out: &mut Vec<u8>, start: usize) {
-        let len = out.len() - start;
-        out.extend_from_slice(&[0; SHORT_TAG_BYTES]);
+    pub fn add(
+        &mut self,
+        key: &ShortTagKey,
+        nonce: Nonce,
+        out: &mut [u8],
+        (start, len): (usize, usize),
+    ) {
         let Some(start) = u32::try_from(start).ok().filter(|_| lanes::are_available()) else {
             return key.encrypt(nonce, &mut out[start..]);
         };

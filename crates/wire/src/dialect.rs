@@ -79,16 +79,29 @@ impl Dialect {
 
     /// Makes a compact Input's inputs readable, from the one after the session's `tick`. If they
     /// differ from an input that it lacks, they all count as omitted, and so draw a complaint.
+    #[inline]
+    pub fn read(&self, inputs: &mut Inputs, tick: Tick) {
+        self.read_by(self.options.widths, inputs, tick);
+    }
+
+    /// The same if the client's widths are the game's own, with which every shift is by a constant.
+    /// Returns whether they are.
     #[inline(always)]
-    pub fn read<G: Game>(&self, inputs: &mut Inputs, tick: Tick) {
-        let last = (self.last_tick == marked(tick)).then_some((tick, self.last_input));
-        match self.options.widths {
-            // With these, every shift is by a constant.
-            Some(widths) if Some(widths) == const { Widths::of::<G>() } => {
-                const { Widths::of::<G>() }.into_iter().for_each(|it| inputs.resolve(it, last))
-            }
-            Some(widths) => inputs.resolve(widths, last),
-            None => {}
+    pub fn read_if_usual<G: Game>(&self, inputs: &mut Inputs, tick: Tick) -> bool {
+        let is_usual = self.options.widths == const { Widths::of::<G>() };
+        if is_usual {
+            self.read_by(const { Widths::of::<G>() }, inputs, tick);
+        }
+        is_usual
+    }
+
+    #[inline(always)]
+    fn read_by(&self, widths: Option<Widths>, inputs: &mut Inputs, tick: Tick) {
+        if let Some(widths) = widths {
+            inputs.resolve(
+                widths,
+                (self.last_tick == marked(tick)).then_some((tick, self.last_input)),
+            );
         }
     }
 

@@ -72,7 +72,7 @@ fn send_inputs(
         .for_each(|it| it.apply_encrypted(&mut packet, &KEY, &header.nonce(), header.size()));
 
     let mut opened = header.open(&mut packet, &KEY, size_of::<Input>()).ok()?;
-    dialect.read::<Skyreach>(&mut opened, tick);
+    dialect.read(&mut opened, tick);
     let (mut input, last) = ([0; 6], base + (inputs.len() as u64 - 1));
     let can_step = sent(tick).is_some() && last.since(CONFIRMED) <= u8::MAX.into();
     while opened.unpack_next(&mut input).ok()? {

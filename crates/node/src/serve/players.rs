@@ -86,13 +86,11 @@ impl Players {
         prefetch_start(&self.local(slot).path, 64);
     }
 
-    /// Starts to fetch what lies behind a session's own pointers.
+    /// Starts to fetch what a delta is made from. [`Players::prefetch_changes`] should have come before.
     #[inline(always)]
-    pub fn prefetch_unconfirmed<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
-        if let Some(local) = self.locals.get(usize::from(slot.0)) {
-            local
-                .hot
-                .prefetch_unconfirmed(|| replica.sessions.get(slot).map(|it| bytes_of(&it.state)));
+    pub fn prefetch_delta<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
+        if let Some(session) = replica.sessions.get(slot) {
+            self.local(slot).hot.peek_unconfirmed().prefetch_delta(bytes_of(&session.state));
         }
     }
 
@@ -101,9 +99,11 @@ impl Players {
         self.pending.prefetch();
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_changes(&self, slot: Slot) {
-        self.locals.get(usize::from(slot.0)).inspect(|local| local.hot.prefetch_changes());
+        self.locals
+            .get(usize::from(slot.0))
+            .inspect(|local| local.hot.peek_unconfirmed().prefetch_heads());
     }
 
     /// Whether the store has seen a later leader of the shard.

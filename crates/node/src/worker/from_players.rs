@@ -161,7 +161,9 @@ impl<G: Game> Worker<G> {
 
     fn prefetch_run(&self, first: &Place) {
         if let Some((players, replica)) = self.shards[usize::from(first.shard.0)].led() {
-            players.prefetch_unconfirmed(replica, first.slot);
+            if self.cx.env.extrapolation == 0 {
+                players.prefetch_delta(replica, first.slot);
+            }
             replica.prefetch_batch();
         }
     }
@@ -183,10 +185,7 @@ impl<G: Game> Worker<G> {
             };
             for place in run {
                 whereabouts.get(nth + HEADS_AHEAD).inspect(|it| it.prefetch_head());
-                if self.cx.env.extrapolation == 0 {
-                    // What deltas are made from lies behind one more pointer than a state does.
-                    players.prefetch_changes(place.slot);
-                }
+                players.prefetch_changes(place.slot);
                 if let Some(session) = replica.sessions.get(place.slot) {
                     whereabouts[nth].footprint = session.likely_footprint;
                     let packet = &*batch[place.packet as usize].bytes;
@@ -227,8 +226,10 @@ impl<G: Game> Worker<G> {
             // No packet can make a usual shard unusual.
             is_unusual = is_unusual && inputs::is_unusual(&serving);
             whereabouts.get(nth).inspect(|it| it.prefetch_step::<G>());
-            if let Some(next) = run.get(nth + 1) {
-                serving.players.prefetch_unconfirmed(serving.replica, next.slot);
+            if serving.cx.env.extrapolation == 0
+                && let Some(next) = run.get(nth + 1)
+            {
+                serving.players.prefetch_delta(serving.replica, next.slot);
             }
             let PlayerPacket { from, bytes } = &mut batch[place.packet as usize];
             let opener = openers.get((first + nth) / BATCH);

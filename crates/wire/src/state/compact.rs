@@ -5,8 +5,8 @@
 use surefoot_game::Tick;
 
 use super::{Account, Form, Newest, Outgoing, Payload, Reply, ShortHeader};
-use crate::ccm::{MAX_BODY_BYTES, Nonce, ShortTagKey};
-use crate::codec::{Reader, Rejected, Writer, expand};
+use crate::ccm::{MAX_BODY_BYTES, Nonce, SHORT_TAG_BYTES, ShortTagKey};
+use crate::codec::{Reader, Rejected, Writer, copy_in_pieces, expand};
 use crate::digest::StateDigest;
 use crate::lanes::Unencrypted;
 use crate::{COMPACT_STATE, Epoch, SHORT_INPUT};
@@ -48,6 +48,53 @@ fn nonce(header: u16, epoch: Epoch, tick: Tick, fillers: u64) -> Nonce {
     Nonce::new(u128::from(low) | u128::from(high) << 40)
 }
 
+#[inline(always)]
+fn header((has_digest, has_steps): (bool, bool), epoch: Epoch, credit: u8, tick: Tick) -> u16 {
+    u16::from(COMPACT_STATE) << u8::BITS
+        | (HAS_DIGEST * u16::from(has_digest))
+        | (HAS_STEPS * u16::from(has_steps))
+        | (epoch.0 as u16 % 2) << EPOCH_SHIFT
+        | u16::from(credit) << TICK_BITS
+        | (tick.0 as u16 % (1 << TICK_BITS))
+}
+
+/// The usual compact State, whose body is nothing but step codes. [`Outgoing::write_compact`] makes the
+/// same bytes, in more time.
+pub struct BareSteps<'a> {
+    header: u16,
+    nonce: Nonce,
+    codes: &'a [u8],
+}
+
+impl<'a> BareSteps<'a> {
+    /// `None` unless the header can hold all of the account, and the body the codes.
+    #[inline(always)]
+    pub fn new(account: Account, epoch: Epoch, codes: &'a [u8]) -> Option<BareSteps<'a>> {
+        let Account { tick, fillers, credit, spare, skipped_ticks, .. } = account;
+        let fits =
+            credit < CREDIT_FOLLOWS && spare == Some(credit.cast_signed()) && skipped_ticks == 0;
+        let header = header((false, true), epoch, credit, tick);
+        (fits && (1..=MAX_BODY_BYTES).contains(&codes.len())).then(|| BareSteps {
+            header,
+            nonce: nonce(header, epoch, tick, fillers),
+            codes,
+        })
+    }
+
+    /// Appends the packet, for `unencrypted` to encrypt.
+    #[inline(always)]
+    pub fn write(self, key: &ShortTagKey, out: &mut Vec<u8>, unencrypted: &mut Unencrypted) {
+        const MOST_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES + SHORT_TAG_BYTES;
+        let (start, len) = (out.len(), self.codes.len());
+        out.put(&[0; MOST_BYTES]);
+        let room: &mut [u8; MOST_BYTES] = out.last_chunk_mut().expect("it has just been added");
+        room[..HEADER_BYTES].copy_from_slice(&self.header.to_be_bytes());
+        copy_in_pieces::<4>(self.codes, &mut room[HEADER_BYTES..]);
+        out.truncate(start + HEADER_BYTES + len + SHORT_TAG_BYTES);
+        unencrypted.with_short_tags.add(key, self.nonce, out, (start + HEADER_BYTES, len));
+    }
+}
+
 impl Outgoing<'_> {
     /// Appends the packet as a compact one, for `unencrypted` to encrypt, unless it is too long.
     /// Returns whether it has. All that [`Outgoing::write_short`] requires holds here too.
@@ -77,12 +124,7 @@ impl Outgoing<'_> {
             return false;
         }
         let credit = if skipped_ticks == 0 { credit.min(CREDIT_FOLLOWS) } else { CREDIT_FOLLOWS };
-        let header = u16::from(COMPACT_STATE) << u8::BITS
-            | (HAS_DIGEST * u16::from(digest.is_some()))
-            | (HAS_STEPS * u16::from(news.form() == Form::Steps))
-            | (epoch.0 as u16 % 2) << EPOCH_SHIFT
-            | u16::from(credit) << TICK_BITS
-            | (tick.0 as u16 % (1 << TICK_BITS));
+        let header = header((digest.is_some(), news.form() == Form::Steps), epoch, credit, tick);
         let body = out.len() + HEADER_BYTES;
         out.put(&header.to_be_bytes());
         if credit == CREDIT_FOLLOWS {
@@ -92,14 +134,14 @@ impl Outgoing<'_> {
         out.put_u32(digest.unwrap_or_default().0);
         out.truncate(end);
         news.write(tick, self.state, out);
-        let fits = (1..=MAX_BODY_BYTES).contains(&(out.len() - body));
-        match fits {
-            true => {
-                unencrypted.with_short_tags.add(key, nonce(header, epoch, tick, fillers), out, body)
-            }
-            false => out.truncate(body - HEADER_BYTES),
+        let len = out.len() - body;
+        if !(1..=MAX_BODY_BYTES).contains(&len) {
+            out.truncate(body - HEADER_BYTES);
+            return false;
         }
-        fits
+        out.put(&[0; SHORT_TAG_BYTES]);
+        unencrypted.with_short_tags.add(key, nonce(header, epoch, tick, fillers), out, (body, len));
+        true
     }
 }
 

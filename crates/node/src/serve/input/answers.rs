@@ -4,7 +4,7 @@ use surefoot_game::Game;
 use surefoot_wire::Slot;
 
 use super::hot_session::{HotSession, REPEAT_REPLY_EVERY};
-use super::reply;
+use super::reply::{self, UsualReplies};
 use crate::serve::serving::Serving;
 
 /// The packets of one shard that have been stepped, and are yet to be answered.
@@ -45,21 +45,29 @@ impl Answers {
         earlier.spare = later.spare.or(earlier.spare);
     }
 
+    /// Whether they must be made before the session takes another packet.
+    #[inline(always)]
+    pub(super) fn come_before<G: Game>(&self, serving: &Serving<G>, slot: Slot) -> bool {
+        let local = serving.players.locals.get(usize::from(slot.0));
+        local.is_some_and(|it| it.hot.awaits_answer) && !self.are_merged
+    }
+
     /// Replies to each, unless it is too soon.
     #[inline(never)]
     pub fn make<G: Game>(&mut self, serving: &mut Serving<G>) {
-        let now = serving.cx.env.now;
+        let (now, usual) = (serving.cx.env.now, UsualReplies::of(serving));
         for &Answer { slot, has_stepped, spare } in &self.owed {
-            let Some(mut player) = serving.player(slot) else { continue };
-            let hot = &mut player.local.hot;
+            let Some(session) = serving.replica.sessions.get(slot) else { continue };
+            let hot = &mut serving.players.locals[usize::from(slot.0)].hot;
             hot.awaits_answer = false;
-            let unanswered = player.stepper.session.tick.since(hot.replied_tick());
             let gap = match has_stepped {
-                true => player.cx.vitals.reply_gap(slot, unanswered),
+                true => serving.cx.vitals.reply_gap(slot, session.tick.since(hot.replied_tick())),
                 false => REPEAT_REPLY_EVERY,
             };
-            if gap.is_zero() || hot.reply_timer().is_due(now, gap) {
-                reply::write(&mut player, spare, false);
+            if (gap.is_zero() || hot.reply_timer().is_due(now, gap))
+                && usual.and_then(|it| it.write(serving, slot, spare)).is_none()
+            {
+                reply::write(serving, slot, spare, false);
             }
         }
         self.owed.clear();

@@ -81,14 +81,10 @@ impl HotSession {
         }
     }
 
+    /// For fetching it ahead.
     #[inline(always)]
-    pub fn prefetch_unconfirmed<'a>(&self, state: impl FnOnce() -> Option<&'a [u8]>) {
-        self.unconfirmed.prefetch(state);
-    }
-
-    #[inline]
-    pub fn prefetch_changes(&self) {
-        self.unconfirmed.prefetch_heads();
+    pub fn peek_unconfirmed(&self) -> &Unconfirmed {
+        &self.unconfirmed
     }
 
     /// The client has given a sign of life that no replay could.
@@ -241,6 +237,15 @@ impl HotSession {
         !is_in_same_span || self.is_stuck || !self.dialect.predicts()
     }
 
+    /// The step codes since the last reply, if its client needs no more than those to reach `tick`.
+    #[inline(always)]
+    pub fn bare_steps(&self, tick: Tick) -> Option<&[u8]> {
+        match self.unconfirmed.news(self.replied_tick)? {
+            Payload::Steps(codes) if !self.wants_state && !self.is_digest_due(tick) => Some(codes),
+            _ => None,
+        }
+    }
+
     /// How a reply describes the state at `tick`, which has these unconfirmed `marks`. `news` is room for
     /// what the last reply lacked.
     #[inline(always)]
@@ -263,10 +268,9 @@ impl HotSession {
             }
             if replies == Replies::Delta
                 && marks.is_empty()
-                && !self.is_digest_due(tick)
-                && let Some(steps @ Payload::Steps(_)) = self.unconfirmed.news(self.replied_tick)
+                && let Some(codes) = self.bare_steps(tick)
             {
-                return steps;
+                return Payload::Steps(codes);
             }
             // Repeating the replies that are on their way would make each grow with the round trip.
             if since < self.replied_tick && replies != Replies::Whole {

@@ -4,11 +4,11 @@ use std::ops::ControlFlow;
 
 use surefoot_game::bytemuck::bytes_of_mut;
 use surefoot_game::{Game, Tick, Zeroable};
+use surefoot_wire::Slot;
 use surefoot_wire::input::{Header, Inputs, PROBE_BYTES, Report};
 use surefoot_wire::lanes::Opened;
 use surefoot_wire::notice::{BURST_PACKETS, Notice};
 use surefoot_wire::state::{Downlink, PathChallenge};
-use surefoot_wire::{Rejected, Slot};
 
 use super::answers::Answers;
 use super::client_path::NOTIFY_EVERY;
@@ -38,6 +38,9 @@ struct Arrival {
     is_after_silence: bool,
 }
 
+/// The inner error is the packet's, and the outer one the game's.
+type Stepped = Result<Result<(), Dropped>, Box<Incident>>;
+
 /// Whether every packet for the shard needs to be [attended to](attend).
 #[inline(always)]
 pub fn is_unusual<G: Game>(serving: &Serving<G>) -> bool {
@@ -46,8 +49,8 @@ pub fn is_unusual<G: Game>(serving: &Serving<G>) -> bool {
 
 /// Takes an Input or a Probe.
 ///
-/// Their one path is compiled twice. A short header leaves out nearly all that can be unusual, so the
-/// compiler drops the checks for that.
+/// Their one path is compiled twice. The header that a game's clients mostly send leaves out nearly all
+/// that can be unusual, so the `USUAL` copy has no checks for that.
 #[inline(always)]
 pub fn handle_packet<G: Game>(
     (serving, is_shard_unusual): (&mut Serving<G>, bool),
@@ -56,13 +59,14 @@ pub fn handle_packet<G: Game>(
     packet: &mut [u8],
     copy: Option<Opened>,
 ) -> Result<(), Dropped> {
-    match Header::is_short(packet) && !is_shard_unusual {
-        true => handle_inputs((serving, false), answers, from, Header::read(packet)?, packet, copy),
+    let header = Header::read(packet)?;
+    match header.is_usual::<G>() && !is_shard_unusual && !answers.come_before(serving, header.slot)
+    {
+        true => handle_inputs::<G, true>((serving, false), answers, from, header, packet, copy),
         false => handle_any((serving, is_shard_unusual), answers, from, packet, copy),
     }
 }
 
-#[cold]
 #[inline(never)]
 fn handle_any<G: Game>(
     serving: (&mut Serving<G>, bool),
@@ -71,13 +75,17 @@ fn handle_any<G: Game>(
     packet: &mut [u8],
     copy: Option<Opened>,
 ) -> Result<(), Dropped> {
-    handle_inputs(serving, answers, from, Header::read(packet)?, packet, copy)
+    let header = Header::read(packet)?;
+    if answers.come_before(serving.0, header.slot) {
+        answers.make(serving.0);
+    }
+    handle_inputs::<G, false>(serving, answers, from, header, packet, copy)
 }
 
 /// The one path of every Input and Probe. Whatever is unusual about a packet is attended to at one
 /// place, before its steps.
 #[inline(always)]
-fn handle_inputs<G: Game>(
+fn handle_inputs<G: Game, const USUAL: bool>(
     (serving, is_shard_unusual): (&mut Serving<G>, bool),
     answers: &mut Answers,
     from: &PlayerAddress,
@@ -87,11 +95,6 @@ fn handle_inputs<G: Game>(
 ) -> Result<(), Dropped> {
     let (slot, now, packet_len) = (header.slot, serving.cx.env.now, packet.len());
     let our_route = serving.version.0 as u8;
-    let local = serving.players.locals.get(usize::from(slot.0)).ok_or(Dropped::UnknownSession)?;
-    if local.hot.awaits_answer && !answers.are_merged {
-        std::hint::cold_path();
-        answers.make(serving);
-    }
     let mut player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
     let (session, hot) = (&mut *player.stepper.session, &mut player.local.hot);
     let connection = session.connection.as_mut().ok_or(Dropped::UnknownSession)?;
@@ -101,14 +104,14 @@ fn handle_inputs<G: Game>(
     let missed = header.number.wrapping_sub(connection.number_seen).wrapping_sub(1);
     let mut inputs = match connection.open::<G>(header, packet, copy) {
         Err(Dropped::Replayed) => {
+            std::hint::cold_path();
             step_overtaken(serving, header, packet)?;
             return path::handle_duplicate(serving, *from, header, packet);
         }
         opened => opened?,
     };
     hot.dialect.note_options(&inputs, &connection.key);
-    hot.dialect.read::<G>(&mut inputs, tick);
-    let (report, newest) = (&inputs.report, inputs.newest());
+    let report = &{ inputs.report };
     // A new leader has not seen the old packets' numbers. But they name an old route, so a
     // replay cannot pass for a sign of life. A goodbye or a step happens once, so it always is one.
     if report.route == our_route || report.goodbye {
@@ -129,36 +132,74 @@ fn handle_inputs<G: Game>(
         || *from != connection.address
         || session.has_untold_loss
         || !session.marks.is_empty()
+        || !hot.dialect.read_if_usual::<G>(&mut inputs, tick)
     {
         let arrival = Arrival { from: *from, header, packet_len, is_after_burst, is_after_silence };
-        if attend(serving, arrival, inputs)?.is_break() {
-            return Ok(());
-        }
-        player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
-    } else {
-        note_report(player.cx, &mut player.local.hot, &inputs, tick);
+        return handle_unusual(serving, answers, arrival, inputs);
     }
+    note_report(player.cx, &mut player.local.hot, &inputs, tick);
+    let stepped = step_packet::<G, USUAL>(&mut player, answers, (header, tick), inputs);
+    conclude(serving, slot, stepped)
+}
 
-    let horizon = player.stepper.session.tick + player.stepper.credit();
-    let stepped = match step_inputs(&mut player, inputs) {
-        Ok(stepped) => stepped,
-        Err(incident) => {
-            quarantine::quarantine(serving, *incident);
-            return Ok(());
-        }
-    };
+#[cold]
+#[inline(never)]
+fn handle_unusual<G: Game>(
+    serving: &mut Serving<G>,
+    answers: &mut Answers,
+    arrival: Arrival,
+    mut inputs: Inputs,
+) -> Result<(), Dropped> {
+    let (header, slot) = (arrival.header, arrival.header.slot);
+    let tick = serving.session(slot).tick;
+    serving.local(slot).hot.dialect.read(&mut inputs, tick);
+    if attend(serving, arrival, inputs)?.is_break() {
+        return Ok(());
+    }
+    let mut player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
+    let stepped = step_packet::<G, false>(&mut player, answers, (header, tick), inputs);
+    conclude(serving, slot, stepped)
+}
+
+/// Steps a packet that found its session at `tick`, and lists it for an answer.
+#[inline(always)]
+fn step_packet<G: Game, const USUAL: bool>(
+    player: &mut Player<G>,
+    answers: &mut Answers,
+    (header, tick): (Header, Tick),
+    inputs: Inputs,
+) -> Stepped {
+    let (newest, horizon) =
+        (inputs.newest(), player.stepper.session.tick + player.stepper.credit());
     let answered = newest.filter(|newest| !header.probe && newest.era() == tick.era());
     let spare = answered.map(|it| horizon.0.wrapping_sub(it.0).cast_signed());
     let spare = spare.map(|it| it.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
+    let lead =
+        if newest > Some(horizon + SUSPICIOUS_LEAD) { Err(Dropped::NoCredit) } else { Ok(()) };
+    let stepped = step_inputs::<G, USUAL>(player, inputs)?;
     let (has_stepped, hot) = (player.stepper.session.tick > tick, &mut player.local.hot);
     if has_stepped {
-        hot.hear(now);
+        hot.hear(player.cx.env.now);
     }
-    answers.add((slot, hot), has_stepped, spare);
+    answers.add((header.slot, hot), has_stepped, spare);
+    Ok(stepped.and(lead))
+}
+
+#[inline(always)]
+fn conclude<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    stepped: Stepped,
+) -> Result<(), Dropped> {
     match stepped {
-        Err(why) => strike(serving, slot, why.into()),
-        Ok(()) if newest > Some(horizon + SUSPICIOUS_LEAD) => note_lead(serving, slot),
-        Ok(()) => Ok(()),
+        Ok(Ok(())) => Ok(()),
+        Ok(Err(Dropped::NoCredit)) => note_lead(serving, slot),
+        Ok(Err(why)) => strike(serving, slot, why),
+        Err(incident) => {
+            std::hint::cold_path();
+            quarantine::quarantine(serving, *incident);
+            Ok(())
+        }
     }
 }
 
@@ -241,7 +282,7 @@ fn step_overtaken<G: Game>(
         return Ok(());
     };
     serving.local(slot).hot.note_overtaken_opened(behind);
-    serving.local(slot).hot.dialect.read::<G>(&mut inputs, tick);
+    serving.local(slot).hot.dialect.read(&mut inputs, tick);
     if inputs.report.confirmed > Some(tick) {
         return Ok(());
     }
@@ -265,7 +306,7 @@ pub fn resume_packet<G: Game>(serving: &mut Serving<G>, packet: &[u8]) -> Result
     };
     let header = header.expand(connection.number_seen, tick, route);
     let mut inputs = header.open(&mut packet, &connection.key, size_of::<G::Input>()).ok();
-    inputs.iter_mut().for_each(|it| player.local.hot.dialect.read::<G>(it, tick));
+    inputs.iter_mut().for_each(|it| player.local.hot.dialect.read(it, tick));
     let Some(inputs) = inputs.filter(|it| it.newest() > Some(tick)) else { return Ok(false) };
     let newest = inputs.newest();
     step_unanswered(serving, slot, inputs)?;
@@ -289,18 +330,15 @@ fn step_unanswered<G: Game>(
     if fill_unplayed(serving, slot, &inputs.report).is_break() {
         return Ok(());
     }
-    let stepped = step_inputs(&mut serving.player(slot).ok_or(Dropped::UnknownSession)?, inputs);
-    let stepped = stepped.map_err(|incident| quarantine::quarantine(serving, *incident));
-    Ok(stepped.unwrap_or(Ok(()))?)
+    let mut player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
+    let stepped = step_inputs::<G, false>(&mut player, inputs);
+    stepped.map_err(|incident| quarantine::quarantine(serving, *incident)).unwrap_or(Ok(()))
 }
 
 /// Steps the inputs that are for the session's next ticks, as far as its credit goes. The client
-/// will send the rest again. The inner error is the packet's, and the outer one the game's.
+/// will send the rest again.
 #[inline(always)]
-fn step_inputs<G: Game>(
-    player: &mut Player<G>,
-    mut inputs: Inputs,
-) -> Result<Result<(), Rejected>, Box<Incident>> {
+fn step_inputs<G: Game, const USUAL: bool>(player: &mut Player<G>, mut inputs: Inputs) -> Stepped {
     let session = &*player.stepper.session;
     // After a gap nothing is stepped. The reply shows it, by a spare that is less than the credit.
     let Some(base) = inputs.report.base().filter(|base| *base <= session.tick) else {
@@ -314,10 +352,14 @@ fn step_inputs<G: Game>(
     let mut input = G::Input::zeroed();
     for nth in 0..count {
         if let Err(why) = inputs.unpack_next(bytes_of_mut(&mut input)) {
-            return Ok(Err(why));
+            return Ok(Err(why.into()));
         }
         if nth >= repeated {
-            if !player.step(Some(&input))? {
+            let has_stepped = match USUAL {
+                true => player.step_in_line::<true>(Some(&input)),
+                false => player.step(Some(&input)),
+            };
+            if !has_stepped? {
                 break;
             }
             player.cx.io.count(Count::Inputs);

@@ -2,7 +2,8 @@
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Blocks, Game};
-use surefoot_wire::{Epoch, steps};
+use surefoot_wire::Epoch;
+use surefoot_wire::steps::{self, Code};
 
 use super::pending::PendingReplies;
 use super::unconfirmed::Unconfirmed;
@@ -27,14 +28,22 @@ impl<G: Game> Player<'_, G> {
     ///
     /// Returns false, and makes no step, if the session's steps or commands are costly and have had
     /// their share of this pass. After an error the session must be quarantined.
-    // With several copies, the compiler would leave the guard's `catch_unwind` a call in each.
     #[inline(never)]
     pub fn step(&mut self, input: Option<&G::Input>) -> Result<bool, Box<Incident>> {
+        self.step_in_line::<false>(input)
+    }
+
+    /// Each `COPY` must have one caller, or the compiler leaves the guard's `catch_unwind` a call.
+    #[inline(always)]
+    pub fn step_in_line<const COPY: bool>(
+        &mut self,
+        input: Option<&G::Input>,
+    ) -> Result<bool, Box<Incident>> {
         if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
             return Ok(false);
         }
         let world_updates = self.stepper.world_updates(&self.cx.env.game);
-        let Some(blocks) = self.stepper.step(self.cx, input)? else { return Ok(false) };
+        let Some(blocks) = self.stepper.step::<COPY>(self.cx, input)? else { return Ok(false) };
         if self.stepper.world_updates(&self.cx.env.game) != world_updates {
             self.local.hot.note_unpredictable(self.stepper.session.tick);
         }
@@ -42,13 +51,17 @@ impl<G: Game> Player<'_, G> {
         if is_traced(id, tick) && input.is_some() {
             self.cx.io.traced.add((id, self.stepper.slot), tick, self.stepper.log_end().0);
         }
-        self.note_step(blocks, input).map(|()| true)
+        self.note_step::<COPY>(blocks, input).map(|()| true)
     }
 
     /// Notes the step that the session has just made, which changed only `blocks`. It uses up
     /// `cx.before_step`. After an error, replies are whole.
     #[inline(always)]
-    fn note_step(&mut self, blocks: Blocks, input: Option<&G::Input>) -> Result<(), Box<Incident>> {
+    fn note_step<const COPY: bool>(
+        &mut self,
+        blocks: Blocks,
+        input: Option<&G::Input>,
+    ) -> Result<(), Box<Incident>> {
         let (cx, session, hot) = (&mut *self.cx, &*self.stepper.session, &mut self.local.hot);
         let (before, after) = (&mut cx.before_step.0, &session.state);
         input.inspect(|input| hot.dialect.note_step::<G>(session.tick, input));
@@ -57,14 +70,23 @@ impl<G: Game> Player<'_, G> {
             Unconfirmed::Untracked => {}
             Unconfirmed::Bytes(bytes) => bytes.note(blocks, bytes_of(before), bytes_of(after)),
             Unconfirmed::Steps(codes) => {
-                let code = &mut cx.step_code;
-                let states = (bytes_of_mut(before), bytes_of(after));
-                let encode = || steps::encode::<G>(blocks, states, echoed, code);
-                if let Err(incident) = cx.env.guard.run(session.id, Call::Step, encode) {
-                    *hot.unconfirmed() = Unconfirmed::Untracked;
-                    return Err(incident);
+                let coded = cx.env.guard.run(
+                    session.id,
+                    Call::Step,
+                    #[inline(always)]
+                    || {
+                        let states = (bytes_of_mut(before), bytes_of(after));
+                        steps::code::<G>(blocks, states, echoed, &mut cx.step_code)
+                    },
+                );
+                match coded {
+                    Ok(Code::Word(word)) => codes.push_word(word, size_of::<G::State>()),
+                    Ok(Code::Written { .. }) => codes.push(&cx.step_code, size_of::<G::State>()),
+                    Err(incident) => {
+                        *hot.unconfirmed() = Unconfirmed::Untracked;
+                        return Err(incident);
+                    }
                 }
-                codes.push(code, size_of::<G::State>());
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Game;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_wire::state::{Account, Downlink, MAX_SEND_EVERY, Outgoing, Payload};
+use surefoot_wire::state::{Account, BareSteps, Downlink, MAX_SEND_EVERY, Outgoing, Payload};
 use surefoot_wire::{MAX_PACKET_BYTES, Slot, parts};
 
 use super::client_path::ClientPath;
@@ -19,6 +19,7 @@ use crate::replica::local::Stepper;
 use crate::serve::serving::Serving;
 use crate::serve::store::reads::Found;
 use crate::settings::Replies;
+use crate::state::log::LogOffset;
 use crate::state::session::{Connection, Session};
 use crate::time::interval::Interval;
 
@@ -27,30 +28,74 @@ const CARRIED_SURPLUS_BYTE_COST: Duration = Duration::from_micros(2);
 
 /// Encrypts the session's state for its client, and holds it until the log so far is committed.
 pub(in crate::serve) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot) {
-    reply_to(serving, slot, false);
+    write(serving, slot, None, false);
 }
 
 /// Encrypts the state with which a silent client's connection is about to be closed, and holds it
 /// until the lease has been renewed too.
 pub(in crate::serve) fn reply_in_farewell<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     serving.cx.renewal.await_renewal(serving.cx.env.now);
-    reply_to(serving, slot, true);
+    write(serving, slot, None, true);
 }
 
-#[cold]
-fn reply_to<G: Game>(serving: &mut Serving<G>, slot: Slot, is_farewell: bool) {
-    if let Some(mut player) = serving.player(slot) {
-        write(&mut player, None, is_farewell);
+/// What a shard's answers have in common while it is at ease. Nearly all are then bare step codes.
+#[derive(Clone, Copy)]
+pub(super) struct UsualReplies {
+    clock: u64,
+    until: LogOffset,
+}
+
+impl UsualReplies {
+    #[inline(always)]
+    pub fn of<G: Game>(Serving { cx, replica, out, .. }: &Serving<G>) -> Option<UsualReplies> {
+        let has_codes = cx.env.extrapolation != 0 && cx.env.settings.replies == Replies::Delta;
+        let is_at_ease = !replica.rate().is_slow() && !cx.vitals.reactions.slows_sessions();
+        (has_codes && is_at_ease && out.command_lists.is_none())
+            .then(|| UsualReplies { clock: replica.sessions.clock, until: replica.log.end() })
+    }
+
+    /// Makes the reply that [`write`] would, if that is bare step codes. Otherwise it does nothing.
+    #[inline(always)]
+    pub fn write<G: Game>(
+        self,
+        serving: &mut Serving<G>,
+        slot: Slot,
+        spare: Option<i8>,
+    ) -> Option<()> {
+        let Serving { players, replica, cx, epoch, .. } = serving;
+        let session @ &Session { tick, fillers, .. } = replica.sessions.get(slot)?;
+        let hot = &mut players.locals[usize::from(slot.0)].hot;
+        let to =
+            session.connection.as_ref().map(|it| &it.address).filter(|it| it.carrier.is_none())?;
+        (session.marks.is_empty() && !hot.awaits_lease() && hot.can_expand(tick)).then_some(())?;
+        let credit = session.credit(self.clock) as u8;
+        let account = Account { tick, fillers, credit, spare, ..Account::default() };
+        let (key, steps) = (hot.short_tag_key(tick)?, hot.bare_steps(tick)?);
+        let reply = BareSteps::new(account, *epoch, steps)?;
+        players.pending.packet(
+            (cx.env.now, &mut cx.replies),
+            self.until,
+            to,
+            #[inline(always)]
+            |out, unencrypted| reply.write(key, out, unencrypted),
+        );
+        hot.next_packet_number();
+        *hot.reply_timer() = Interval::since(cx.env.now);
+        hot.note_reply(tick);
+        cx.io.count(Count::Replies);
+        Some(())
     }
 }
 
-/// Makes every reply. `spare` is for one that answers inputs.
-#[inline(always)]
-pub(in crate::serve) fn write<G: Game>(
-    player: &mut Player<G>,
+/// Makes any reply. `spare` is for one that answers inputs.
+#[inline(never)]
+pub(super) fn write<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
     spare: Option<i8>,
     is_farewell: bool,
 ) {
+    let Some(player) = &mut serving.player(slot) else { return };
     if player.local.hot.awaits_lease() {
         return;
     }

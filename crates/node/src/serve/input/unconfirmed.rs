@@ -1,16 +1,17 @@
 //! What has happened to a state since the last tick that its client confirmed, kept in the form in
 //! which replies will tell it.
 
-use smallvec::SmallVec;
-use surefoot_game::{Blocks, CacheAligned, Tick, prefetch, prefetch_blocks};
-use surefoot_wire::codec::{Reader, copy_in_pieces};
+use surefoot_game::{Blocks, CacheAligned, Tick, prefetch_blocks, prefetch_spare};
+use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::delta::Changes;
 use surefoot_wire::state::Payload;
-use surefoot_wire::steps;
+use surefoot_wire::steps::{self, Code};
 
-/// The codes of a few ordinary steps need no allocation.
-const INLINE_CODE_BYTES: usize = 32;
+/// A cache line holds the codes of a short link.
+const LEAST_CODE_BYTES: usize = 64;
 
+// With a tag of its own, telling which it is takes one comparison and not five.
+#[repr(u8)]
 pub(in crate::serve) enum Unconfirmed {
     /// Replies are whole, as they are until the client has said what it can decode.
     Untracked,
@@ -23,12 +24,11 @@ pub(in crate::serve) enum Unconfirmed {
 /// The code of every step after `since`, end to end.
 pub(in crate::serve) struct StepCodes {
     since: Tick,
-    /// They are `room[start..end]`, so that dropping the oldest moves nothing.
-    start: u16,
-    end: u16,
+    /// They are `bytes[start..]`, so that dropping the oldest moves nothing.
+    start: u32,
     /// How many bytes have been added since the last reply.
     news_bytes: u32,
-    room: SmallVec<[u8; INLINE_CODE_BYTES]>,
+    bytes: Vec<u8>,
 }
 
 /// One span has the changes from `older_since` to `newer_since`, and one those after. The older
@@ -87,9 +87,10 @@ impl Unconfirmed {
     #[inline(always)]
     pub fn news(&self, replied: Tick) -> Option<Payload<'_>> {
         match self {
-            Unconfirmed::Steps(it) if replied >= it.since => Some(Payload::Steps(
-                &it.codes()[it.codes().len().checked_sub(it.news_bytes as usize)?..],
-            )),
+            Unconfirmed::Steps(it) if replied >= it.since => {
+                let first = it.bytes.len().checked_sub(it.news_bytes as usize)?;
+                (first >= it.start as usize).then(|| Payload::Steps(&it.bytes[first..]))
+            }
             Unconfirmed::Bytes(it) if replied >= it.older_since => {
                 Some(Payload::Delta { since: replied, changes: [&it.news, &it.news] })
             }
@@ -106,52 +107,63 @@ impl Unconfirmed {
         }
     }
 
-    /// Starts to fetch what [`Unconfirmed::prefetch`] reads.
-    #[inline]
+    /// Starts to fetch what lies behind its pointer, as far as that is known.
+    #[inline(always)]
     pub fn prefetch_heads(&self) {
-        if let Unconfirmed::Bytes(it) = self {
-            it.prefetch(Blocks::default());
+        match self {
+            Unconfirmed::Untracked => {}
+            Unconfirmed::Steps(it) => {
+                prefetch_spare(&it.bytes, 1);
+                it.bytes.get(..it.start as usize).inspect(|dropped| prefetch_spare(dropped, 1));
+            }
+            Unconfirmed::Bytes(it) => it.prefetch(Blocks::default()),
         }
     }
 
-    /// On a long link, a delta reads more of `state` than the step does.
+    /// Goes on from there. On a long link, a delta reads more of `state` than the step does.
     #[inline(always)]
-    pub fn prefetch<'a>(&self, state: impl FnOnce() -> Option<&'a [u8]>) {
-        match self {
-            Unconfirmed::Steps(it) if it.room.spilled() => prefetch(it.codes()),
-            Unconfirmed::Bytes(it) => {
-                it.prefetch(it.blocks());
-                state().inspect(|state| prefetch_blocks(state, it.blocks()));
-            }
-            _ => {}
+    pub fn prefetch_delta(&self, state: &[u8]) {
+        if let Unconfirmed::Bytes(it) = self {
+            it.prefetch(it.blocks());
+            prefetch_blocks(state, it.blocks());
         }
     }
 }
 
 impl StepCodes {
     fn none_since(since: Tick) -> StepCodes {
-        StepCodes { since, start: 0, end: 0, news_bytes: 0, room: [0; INLINE_CODE_BYTES].into() }
+        StepCodes { since, start: 0, news_bytes: 0, bytes: Vec::new() }
     }
 
     #[inline(always)]
     fn codes(&self) -> &[u8] {
-        &self.room.as_slice()[self.start.into()..self.end.into()]
+        &self.bytes[self.start as usize..]
     }
 
     /// Adds the next step's code. Beyond `limit` bytes, where a whole state is cheaper, the oldest
     /// are dropped.
-    #[inline(always)]
     pub fn push(&mut self, code: &[u8], limit: usize) {
-        self.news_bytes = self.news_bytes.saturating_add(code.len() as u32);
-        if usize::from(self.end) + code.len() <= self.room.len().min(limit)
-            || self.make_room(code.len(), limit)
-        {
-            copy_in_pieces::<4>(code, &mut self.room.as_mut_slice()[self.end.into()..]);
-            self.end += code.len() as u16;
+        if self.admit(code.len(), limit) {
+            self.bytes.put(code);
         }
     }
 
-    /// Returns false if the code is over the limit by itself. It then counts as dropped too.
+    /// The same for a [`Code::Word`].
+    #[inline(always)]
+    pub fn push_word(&mut self, word: u64, limit: usize) {
+        if self.admit(Code::word_bytes(word), limit) {
+            Code::put_word(word, &mut self.bytes);
+        }
+    }
+
+    /// Returns false if a code of so many bytes is over the limit by itself. It then counts as dropped too.
+    #[inline(always)]
+    fn admit(&mut self, bytes: usize, limit: usize) -> bool {
+        self.news_bytes = self.news_bytes.saturating_add(bytes as u32);
+        let room = self.bytes.capacity() - self.bytes.len();
+        (self.bytes.len() + bytes <= limit && bytes.max(8) <= room) || self.make_room(bytes, limit)
+    }
+
     #[cold]
     fn make_room(&mut self, bytes: usize, limit: usize) -> bool {
         while self.codes().len() + bytes > limit {
@@ -161,11 +173,11 @@ impl StepCodes {
             }
             self.drop_oldest(1);
         }
-        self.room.copy_within(usize::from(self.start)..self.end.into(), 0);
-        (self.start, self.end) = (0, self.end - self.start);
-        let needed = usize::from(self.end) + bytes;
-        if needed > self.room.len() {
-            self.room.resize((2 * needed).next_power_of_two().min(limit), 0);
+        self.bytes.drain(..std::mem::take(&mut self.start) as usize);
+        let needed = self.bytes.len() + bytes.max(8);
+        if needed > self.bytes.capacity() {
+            let room = (2 * needed).next_power_of_two().min(limit + 8).max(LEAST_CODE_BYTES);
+            self.bytes.reserve_exact(room - self.bytes.len());
         }
         true
     }
@@ -175,10 +187,11 @@ impl StepCodes {
         if confirmed < tick {
             return self.drop_oldest(confirmed.since(self.since));
         }
-        (self.since, self.start, self.end) = (tick, 0, 0);
-        if self.room.spilled() {
+        (self.since, self.start) = (tick, 0);
+        self.bytes.clear();
+        if self.bytes.capacity() > 2 * LEAST_CODE_BYTES {
             std::hint::cold_path();
-            self.room = [0; INLINE_CODE_BYTES].into();
+            self.bytes = Vec::new();
         }
     }
 
@@ -188,7 +201,7 @@ impl StepCodes {
         for _ in 0..count {
             steps::split_first(&mut codes).expect("every step since has a code");
         }
-        self.start = self.end - codes.rest().len() as u16;
+        self.start = (self.bytes.len() - codes.rest().len()) as u32;
         self.since = self.since + count;
     }
 }
@@ -243,7 +256,11 @@ mod tests {
             for tick in 1..5_000 {
                 let len = rng.between(1, 15) as u8;
                 let code = Vec::from_iter([len].into_iter().chain((1..len).map(|_| rng.any())));
-                codes.push(&code, limit);
+                let mut word = [0xff; 8];
+                match word.get_mut(..code.len()).map(|it| it.copy_from_slice(&code)) {
+                    Some(()) => codes.push_word(u64::from_le_bytes(word), limit),
+                    None => codes.push(&code, limit),
+                }
                 expected.push_back(code);
                 let mut most = usize::MAX;
                 if rng.one_in(1 + tick as u32 / 20) {
