@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use surefoot_game::{Time, prefetch, prefetch_spare};
+use surefoot_game::{Time, prefetch};
 use surefoot_wire::ShardId;
 use surefoot_wire::codec::Writer;
 
@@ -78,8 +78,6 @@ impl Appends {
     fn push(&mut self, shard: ShardId, log: &[u8]) {
         self.pieces.push(Piece { shard, len: log.len() as u32, start: self.bytes.len() });
         self.bytes.put(log);
-        // This buffer was last written 50 ms ago, and has left the cache.
-        prefetch_spare(&self.bytes, 512);
     }
 
     fn move_to(&mut self, other: &mut Appends) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Time, prefetch_start};
+use surefoot_game::{Game, Time, prefetch_span, prefetch_start};
 use surefoot_wire::Slot;
 
 use super::input::pending::PendingReplies;
@@ -83,7 +83,7 @@ impl Players {
     pub(super) fn prefetch_visit<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         replica.sessions.address(slot).inspect(|it| it.prefetch(0..HOT_BYTES));
         prefetch_start(&self.local(slot).hot, 64);
-        prefetch_start(&self.local(slot).path, 64);
+        prefetch_span(&self.local(slot).path, 56);
     }
 
     /// Starts to fetch what a delta is made from. [`Players::prefetch_changes`] should have come before.

@@ -45,7 +45,9 @@ impl<G: Game> Shard<G> {
                 replica.prefetch_ends();
                 players.prefetch_pending();
             }
-            (_, None) => {}
+            (Depth::Buffers, None) => {
+                self.core.replica.iter().for_each(|it| it.prefetch_unwritten())
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::{Address, Game, Time};
 use surefoot_wire::input::Header;
 use surefoot_wire::lanes::{self, BATCH, Opener};
 use surefoot_wire::{Kind, ShardId, Slot};
@@ -18,10 +18,10 @@ use crate::serve::input::inputs;
 use crate::serve::input::whereabouts::Whereabouts;
 
 /// So many packets are opened before the first is stepped. Their copies stay in the nearest cache.
-const GROUP: usize = 256;
+const GROUP: usize = 64;
 /// A session's head is fetched so many packets before it is opened, and its state before it is stepped.
-const HEADS_AHEAD: usize = 12;
-const STATES_AHEAD: usize = 2;
+const HEADS_AHEAD: usize = 16;
+const STATES_AHEAD: usize = 4;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
 #[derive(Clone, Copy)]
@@ -120,7 +120,10 @@ impl<G: Game> Worker<G> {
         ahead.whereabouts.clear();
         for run in runs(places) {
             let led = self.shards[usize::from(run[0].shard.0)].led();
-            ahead.whereabouts.extend(run.iter().map(|it| Whereabouts::of(led, it.slot)));
+            ahead.whereabouts.extend(run.iter().map(|it| {
+                let packet = &batch[it.packet as usize];
+                Whereabouts::of(led, it.slot, [Address::of(packet), Address::of(packet.bytes)])
+            }));
         }
         ahead.whereabouts.iter().take(HEADS_AHEAD).for_each(Whereabouts::prefetch_head);
         let mut done = 0;

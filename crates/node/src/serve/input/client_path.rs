@@ -28,12 +28,12 @@ const CARRIED_SHARE_BYTES: u32 = 48;
 pub(in crate::serve) struct ClientPath {
     /// When followers began to say that this client cannot hear us, and when one last did.
     complaints: Option<(Time, Time)>,
-    /// Since when it has complained, however seldom, and which tick it had confirmed all that time.
-    stuck: (Time, Tick),
     /// When its replies began to go through a follower, if they do.
     carried_since: Option<Time>,
     /// When they began to go through the present one.
     carrier_since: Option<Time>,
+    /// Since when it has complained, however seldom, and which tick it had confirmed all that time.
+    stuck: (Time, Tick),
     /// Its share of the link to that follower.
     carried_share: RateLimiter<250>,
     /// When it was last told of a burst of loss.

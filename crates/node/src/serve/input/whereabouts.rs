@@ -17,6 +17,8 @@ use crate::state::session::{HOT_BYTES, Session};
 pub(crate) struct Whereabouts {
     session: Address,
     local: Address,
+    /// Its packet's entry in the batch, and the bytes.
+    packet: [Address; 2],
     /// What its next step is likely to touch. It is known only once the session has arrived.
     pub footprint: Blocks,
 }
@@ -24,24 +26,29 @@ pub(crate) struct Whereabouts {
 impl Whereabouts {
     /// Reads none of the session's own memory.
     #[inline(always)]
-    pub fn of<G: Game>(led: Option<(&Players, &Replica<G>)>, slot: Slot) -> Whereabouts {
+    pub fn of<G: Game>(
+        led: Option<(&Players, &Replica<G>)>,
+        slot: Slot,
+        packet: [Address; 2],
+    ) -> Whereabouts {
         let found = led.and_then(|(players, replica)| {
             let local = Address::of(players.locals.get(usize::from(slot.0))?);
             Some((replica.sessions.address(slot)?, local))
         });
         // Any line that is in the cache will do for a session that is not here.
         let (session, local) = found.unwrap_or((Address::of(&led), Address::of(&led)));
-        Whereabouts { session, local, footprint: Blocks::default() }
+        Whereabouts { session, local, packet, footprint: Blocks::default() }
     }
 
     /// For opening its packet.
     #[inline(always)]
     pub fn prefetch_head(&self) {
+        self.packet.iter().for_each(|it| it.prefetch(0..1));
         self.session.prefetch(0..HOT_BYTES);
         self.local.prefetch(0..size_of::<HotSession>());
     }
 
-    /// For its step. The head has left the nearest cache since the packet was opened.
+    /// For its step. The head may have left the nearest cache since the packet was opened.
     #[inline(always)]
     pub fn prefetch_step<G: Game>(&self) {
         self.prefetch_head();
