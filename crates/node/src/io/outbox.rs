@@ -131,6 +131,7 @@ impl PlayerAddress {
 }
 
 impl From<SocketAddr> for PlayerAddress {
+    #[inline(always)]
     fn from(socket: SocketAddr) -> Self {
         PlayerAddress { socket, connection_id: None, carrier: None }
     }

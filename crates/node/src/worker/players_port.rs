@@ -76,18 +76,25 @@ impl PlayersPort {
         out: &mut Outbox,
     ) {
         let mut batch = Vec::with_capacity(BATCH_PACKETS);
-        self.unpack(worker, now, datagrams, |worker, packet| {
-            if batch.len() == BATCH_PACKETS {
-                worker.handle_players(now, &mut batch, out);
-                batch.clear();
-            }
-            batch.push(packet);
-        });
+        self.unpack(
+            worker,
+            now,
+            datagrams,
+            #[inline(always)]
+            |worker, packet| {
+                if batch.len() == BATCH_PACKETS {
+                    std::hint::cold_path();
+                    worker.handle_players(now, &mut batch, out);
+                    batch.clear();
+                }
+                batch.push(packet);
+            },
+        );
         worker.handle_players(now, &mut batch, out);
     }
 
     /// The same, for a caller that will `take` the packets to the worker itself.
-    #[inline]
+    #[inline(always)]
     pub fn unpack<'a, G: Game>(
         &mut self,
         worker: &mut Worker<G>,
@@ -95,39 +102,42 @@ impl PlayersPort {
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
         mut take: impl FnMut(&mut Worker<G>, PlayerPacket<'a>),
     ) {
-        let mut datagrams = datagrams.into_iter().peekable();
-        if datagrams.peek().is_some() {
-            worker.note_reached(now);
+        let mut is_first = true;
+        for (socket, bytes) in datagrams {
+            if std::mem::take(&mut is_first) {
+                worker.note_reached(now);
+            }
+            if Kind::of(bytes) == Ok(Kind::BundleUp) {
+                let taken = self.unbundle(worker, now, (socket, bytes), &mut take);
+                taken.unwrap_or_else(|why| worker.count_drops(why, 1));
+            } else if bytes.len() > MAX_PACKET_BYTES {
+                worker.count_drops(Dropped::Malformed, 1);
+            } else {
+                take(worker, PlayerPacket { from: socket.into(), bytes });
+            }
         }
-        let mut add =
-            |worker: &mut Worker<G>, from, bytes| take(worker, PlayerPacket { from, bytes });
-        for (socket, datagram) in datagrams {
-            let taken = match Kind::of(datagram) {
-                Ok(Kind::BundleUp) => self.open(now, socket, datagram).and_then(|contents| {
-                    let mut query = None;
-                    for (connection_id, packet) in contents {
-                        match connection_id {
-                            Some(_) => add(
-                                worker,
-                                PlayerAddress { connection_id, ..socket.into() },
-                                packet,
-                            ),
-                            None => query = Some(packet),
-                        }
-                    }
-                    if let Some(query) = query {
-                        self.answer(worker, (now, socket), &Query::read(query)?);
-                    }
-                    Ok(())
-                }),
-                _ if datagram.len() > MAX_PACKET_BYTES => Err(Dropped::Malformed),
-                _ => {
-                    add(worker, socket.into(), datagram);
-                    Ok(())
-                }
-            };
-            taken.unwrap_or_else(|why| worker.count_drops(why, 1));
+    }
+
+    #[inline(always)]
+    fn unbundle<'a, G: Game>(
+        &mut self,
+        worker: &mut Worker<G>,
+        now: Time,
+        (socket, bundle): (SocketAddr, &'a mut [u8]),
+        take: &mut impl FnMut(&mut Worker<G>, PlayerPacket<'a>),
+    ) -> Result<(), Dropped> {
+        let mut query = None;
+        for (connection_id, bytes) in self.open(now, socket, bundle)? {
+            let from = PlayerAddress { connection_id, ..socket.into() };
+            match connection_id {
+                Some(_) => take(worker, PlayerPacket { from, bytes }),
+                None => query = Some(bytes),
+            }
         }
+        if let Some(query) = query {
+            self.answer(worker, (now, socket), &Query::read(query)?);
+        }
+        Ok(())
     }
 
     /// Gives `worker` one datagram, and says whether that proves its sender to be at `from`. What it

@@ -20,10 +20,11 @@ pub struct OtherAddresses {
 
 impl OtherAddresses {
     /// Keeps such a datagram, and gives any other back.
-    #[inline]
+    #[inline(always)]
     pub fn divert<'a>(&mut self, datagram: Datagram<'a>) -> Option<(SocketAddr, &'a mut [u8])> {
         let Datagram { from, other_address, bytes, .. } = datagram;
         let Some(asked) = other_address else { return Some((from, bytes)) };
+        std::hint::cold_path();
         self.arrived.push((asked, from, bytes.to_vec()));
         None
     }

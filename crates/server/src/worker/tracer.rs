@@ -100,10 +100,12 @@ impl Tracer {
     }
 
     /// The worker is about to be given these bytes of a player or a relay.
-    #[inline]
+    #[inline(always)]
     pub fn note_arrival(&mut self, bytes: &[u8], arrived: Option<BootInstant>) {
         let Range { start, end } = bytes.as_ptr_range();
-        self.batch.extend(arrived.map(|at| (start.addr()..end.addr(), at)));
+        if let Some(at) = arrived {
+            self.batch.push((start.addr()..end.addr(), at));
+        }
     }
 
     /// Begins to follow what the worker has stepped since the last call, of packets read at `read`.
