@@ -233,8 +233,8 @@ mod tests {
                 let mut alone = [&body[..], &[0; SHORT_TAG_BYTES]].concat();
                 key.encrypt(nonce, &mut alone);
                 assert_eq!(alone, sealed);
-                buffer.extend(body);
-                unencrypted.add(&key, nonce, &mut buffer, expected.len());
+                buffer.extend(body.iter().chain(&[0; SHORT_TAG_BYTES]));
+                unencrypted.add(&key, nonce, &mut buffer, (expected.len(), body.len()));
                 expected.extend(sealed);
             }
             unencrypted.encrypt(&mut buffer);

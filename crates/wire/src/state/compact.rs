@@ -172,3 +172,36 @@ impl<'a> Reply<'a> {
         Reply::read_news((epoch, 0), account, Vec::new(), (digest, form), body)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Entropy;
+
+    #[test]
+    fn bare_steps_are_the_bytes_of_the_general_form() {
+        let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
+        let mut written = 0;
+        for _ in 0..20_000 {
+            let mut below = |limit| entropy.below(limit);
+            let (tick, fillers, credit) = (Tick(below(1 << 40)), below(1 << 30), below(40) as u8);
+            let (spare, skipped_ticks) =
+                (Some(credit as i8 - i8::from(below(9) == 0)), below(9) as u8 / 8);
+            let account =
+                Account { tick, fillers, credit, spare, skipped_ticks, ..Account::default() };
+            let (epoch, codes) =
+                (Epoch(below(9) as u32), Vec::from_iter((0..below(20)).map(|_| below(256) as u8)));
+            let Some(bare) = BareSteps::new(account, epoch, &codes) else { continue };
+            let general =
+                Outgoing { account, marks: &[], state: &[], payload: Payload::Steps(&codes) };
+            let (key, mut both) = (ShortTagKey(entropy.bytes()), Vec::new());
+            bare.write(&key, &mut both, &mut unencrypted);
+            assert!(general.fits_short_header());
+            assert!(general.write_compact(&key, epoch, &mut both, &mut unencrypted));
+            unencrypted.encrypt(&mut both);
+            assert_eq!(both[..both.len() / 2], both[both.len() / 2..]);
+            written += 1;
+        }
+        assert!(written > 5_000);
+    }
+}

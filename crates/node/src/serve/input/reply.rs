@@ -47,10 +47,10 @@ pub(super) struct UsualReplies {
 
 impl UsualReplies {
     #[inline(always)]
-    pub fn of<G: Game>(Serving { cx, replica, out, .. }: &Serving<G>) -> Option<UsualReplies> {
+    pub fn of<G: Game>(Serving { cx, replica, .. }: &Serving<G>) -> Option<UsualReplies> {
         let has_codes = cx.env.extrapolation != 0 && cx.env.settings.replies == Replies::Delta;
         let is_at_ease = !replica.rate().is_slow() && !cx.vitals.reactions.slows_sessions();
-        (has_codes && is_at_ease && out.command_lists.is_none())
+        (has_codes && is_at_ease)
             .then(|| UsualReplies { clock: replica.sessions.clock, until: replica.log.end() })
     }
 
@@ -62,7 +62,7 @@ impl UsualReplies {
         slot: Slot,
         spare: Option<i8>,
     ) -> Option<()> {
-        let Serving { players, replica, cx, epoch, .. } = serving;
+        let Serving { players, replica, cx, epoch, out, .. } = serving;
         let session @ &Session { tick, fillers, .. } = replica.sessions.get(slot)?;
         let hot = &mut players.locals[usize::from(slot.0)].hot;
         let to =
@@ -83,6 +83,9 @@ impl UsualReplies {
         *hot.reply_timer() = Interval::since(cx.env.now);
         hot.note_reply(tick);
         cx.io.count(Count::Replies);
+        if out.command_lists.is_some() {
+            players.pending.command_list(self.until, command_list(session));
+        }
         Some(())
     }
 }
