@@ -136,8 +136,16 @@ impl FrameEndpoint {
         let (SocketAddr::V4(to), ..=DEFAULT_DATAGRAM_BYTES) = (to, payload.len()) else {
             return false;
         };
-        let by_gateway = self.interfaces.first().and_then(|it| it.queues.host()?.hop());
-        let Some(hop) = by_gateway.or_else(|| self.hops.get(to)) else { return false };
+        // Combinators here were not inlined, and the hop then went through memory in pieces.
+        let hop = if let Some(interface) = self.interfaces.first()
+            && let Some(host) = interface.queues.host()
+            && let Some(gateway) = host.hop()
+        {
+            gateway
+        } else {
+            let Some(hop) = self.hops.get(to) else { return false };
+            hop
+        };
         let interface = &mut self.interfaces[usize::from(hop.interface)];
         let next_mac = match interface.routes.1.way_to(*to.ip()) {
             Way::Via(mac) => mac,
@@ -150,7 +158,7 @@ impl FrameEndpoint {
         };
         let headers = Frame { from, to: Station { mac: next_mac, address: to }, payload }.headers();
         let way = way_by_hash(from.address, to, interface.outgoing.len());
-        interface.outgoing[way].push([bytemuck::bytes_of(&headers), payload]);
+        interface.outgoing[way].push(bytemuck::bytes_of(&headers), payload);
         self.counters.sent += 1;
         self.counters.sent_bytes += payload.len() as u64;
         if interface.outgoing[way].len() == BATCH {

@@ -54,7 +54,17 @@ fn checksum(sum: u64) -> [u8; 2] {
 #[inline(always)]
 pub(crate) fn for_each_word(bytes: &[u8], mut take: impl FnMut(usize, u64)) {
     let (whole, rest) = bytes.as_chunks();
-    whole.iter().enumerate().for_each(|(nth, word)| take(nth, u64::from_le_bytes(*word)));
+    let mut done = 0;
+    // Every frame with a player's packet has these, and the compiler unrolls their loop.
+    if let Some(first) = whole.first_chunk::<7>() {
+        for (nth, word) in first.iter().enumerate() {
+            take(nth, u64::from_le_bytes(*word));
+        }
+        done = first.len();
+    }
+    for (nth, word) in whole.iter().enumerate().skip(done) {
+        take(nth, u64::from_le_bytes(*word));
+    }
     if !rest.is_empty() {
         let last = match bytes.last_chunk() {
             Some(last) => u64::from_le_bytes(*last) >> (64 - 8 * rest.len()),

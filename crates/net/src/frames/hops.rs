@@ -94,7 +94,11 @@ impl Hops {
 
     #[inline(always)]
     pub(crate) fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
-        self.recent.get(peer).or_else(|| self.older.get(peer))
+        if let Some(hop) = self.recent.get(peer) {
+            return Some(hop);
+        }
+        std::hint::cold_path();
+        self.older.get(peer)
     }
 }
 

@@ -145,7 +145,7 @@ impl Queues {
                 self.readers[owner].notify();
             }
         }
-        tray.push([frame]);
+        tray.push(&[], frame);
     }
 
     /// Only memif brings these. AF_XDP's program leaves them to the kernel.

@@ -142,6 +142,22 @@ fn words_at(regions: &[SharedMemory], region: u16, offset: u32, len: u32) -> Opt
         .filter(|_| offset.is_multiple_of(8))
 }
 
+/// The first line is copied without a loop: an input's frame has little more.
+#[inline(always)]
+fn copy_words(mut from: &[AtomicU64], mut to: &mut [[u8; 8]]) {
+    let copy = |from: &[AtomicU64], to: &mut [[u8; 8]]| {
+        for (copy, word) in to.iter_mut().zip(from) {
+            *copy = word.load(Relaxed).to_ne_bytes();
+        }
+    };
+    if let Some((line, rest)) = from.split_first_chunk::<8>() {
+        let (room, beyond) = to.split_at_mut(line.len());
+        copy(line, room);
+        (from, to) = (rest, beyond);
+    }
+    copy(from, to);
+}
+
 impl Buffers {
     /// The descriptor that offers a buffer.
     #[inline(always)]
@@ -300,9 +316,7 @@ impl Inlet {
                     if self.copies.len() < end + size_of_val(words) {
                         self.copies.resize(end + size_of_val(words), 0);
                     }
-                    for (copy, word) in self.copies[end..].as_chunks_mut().0.iter_mut().zip(words) {
-                        *copy = word.load(Relaxed).to_ne_bytes();
-                    }
+                    copy_words(words, self.copies[end..].as_chunks_mut().0);
                     end += it.len as usize;
                 }
                 None => self.is_spoilt = true,

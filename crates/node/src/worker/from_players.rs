@@ -19,8 +19,7 @@ use crate::serve::input::whereabouts::Whereabouts;
 
 /// So many packets are opened before the first is stepped. Their copies stay in the nearest cache.
 const GROUP: usize = 64;
-/// A session's head is fetched so many packets before it is opened, and its state before it is stepped.
-const HEADS_AHEAD: usize = 16;
+/// A session's head is fetched a group ahead, and its state so many packets before it is stepped.
 const STATES_AHEAD: usize = 4;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
@@ -51,7 +50,7 @@ struct Ahead {
 /// A run's share of that. The default has nothing, which costs only time.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Prepared<'a> {
-    /// From [`STATES_AHEAD`] after the run's first packet.
+    /// From the run's first packet on.
     whereabouts: &'a [Whereabouts],
     openers: &'a [Opener],
     /// The place of that packet in its group.
@@ -125,22 +124,17 @@ impl<G: Game> Worker<G> {
                 Whereabouts::of(led, it.slot, [Address::of(packet), Address::of(packet.bytes)])
             }));
         }
-        ahead.whereabouts.iter().take(HEADS_AHEAD).for_each(Whereabouts::prefetch_head);
+        ahead.whereabouts.iter().take(GROUP).for_each(Whereabouts::prefetch_head);
         let mut done = 0;
         for group in places.chunks(GROUP) {
             self.open_copies(group, batch, &mut ahead.whereabouts[done..], &mut ahead.openers);
-            let first = ahead.whereabouts[done..].iter().take(STATES_AHEAD);
-            first.for_each(Whereabouts::prefetch_step::<G>);
             for run in runs(group) {
                 places.get(done + run.len()).inspect(|it| self.prefetch_run(it));
                 let mut rest = run;
                 while let [Place { shard, slot, packet }, ..] = *rest {
                     let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
                     let prepared = Prepared {
-                        whereabouts: ahead
-                            .whereabouts
-                            .get(done + STATES_AHEAD..)
-                            .unwrap_or_default(),
+                        whereabouts: &ahead.whereabouts[done..],
                         openers: &ahead.openers,
                         first: done % GROUP,
                     };
@@ -187,10 +181,12 @@ impl<G: Game> Worker<G> {
                 continue;
             };
             for place in run {
-                whereabouts.get(nth + HEADS_AHEAD).inspect(|it| it.prefetch_head());
                 players.prefetch_changes(place.slot);
                 if let Some(session) = replica.sessions.get(place.slot) {
                     whereabouts[nth].footprint = session.likely_footprint;
+                    if nth < STATES_AHEAD {
+                        whereabouts[nth].prefetch_step::<G>();
+                    }
                     let packet = &*batch[place.packet as usize].bytes;
                     if is_worth_it
                         && let Ok(header) = Header::read(packet)
@@ -228,7 +224,8 @@ impl<G: Game> Worker<G> {
         while let Some(place) = run.get(nth) {
             // No packet can make a usual shard unusual.
             is_unusual = is_unusual && inputs::is_unusual(&serving);
-            whereabouts.get(nth).inspect(|it| it.prefetch_step::<G>());
+            whereabouts.get(nth + STATES_AHEAD).inspect(|it| it.prefetch_step::<G>());
+            whereabouts.get(nth + GROUP).inspect(|it| it.prefetch_head());
             if serving.cx.env.extrapolation == 0
                 && let Some(next) = run.get(nth + 1)
             {

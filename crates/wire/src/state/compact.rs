@@ -58,38 +58,47 @@ fn header((has_digest, has_steps): (bool, bool), epoch: Epoch, credit: u8, tick:
         | (tick.0 as u16 % (1 << TICK_BITS))
 }
 
-/// The usual compact State, whose body is nothing but step codes. [`Outgoing::write_compact`] makes the
+/// The usual compact State, whose body is step codes and perhaps a digest. [`Outgoing::write_compact`] makes the
 /// same bytes, in more time.
-pub struct BareSteps<'a> {
+pub struct CompactSteps<'a> {
     header: u16,
     nonce: Nonce,
+    digest: Option<StateDigest>,
     codes: &'a [u8],
 }
 
-impl<'a> BareSteps<'a> {
+impl<'a> CompactSteps<'a> {
     /// `None` unless the header can hold all of the account, and the body the codes.
     #[inline(always)]
-    pub fn new(account: Account, epoch: Epoch, codes: &'a [u8]) -> Option<BareSteps<'a>> {
+    pub fn new(
+        account: Account,
+        epoch: Epoch,
+        digest: Option<StateDigest>,
+        codes: &'a [u8],
+    ) -> Option<CompactSteps<'a>> {
         let Account { tick, fillers, credit, spare, skipped_ticks, .. } = account;
         let fits =
             credit < CREDIT_FOLLOWS && spare == Some(credit.cast_signed()) && skipped_ticks == 0;
-        let header = header((false, true), epoch, credit, tick);
-        (fits && (1..=MAX_BODY_BYTES).contains(&codes.len())).then(|| BareSteps {
-            header,
-            nonce: nonce(header, epoch, tick, fillers),
-            codes,
-        })
+        let header = header((digest.is_some(), true), epoch, credit, tick);
+        let it = CompactSteps { header, nonce: nonce(header, epoch, tick, fillers), digest, codes };
+        (fits && (1..=MAX_BODY_BYTES - it.digest_bytes()).contains(&codes.len())).then_some(it)
+    }
+
+    #[inline(always)]
+    fn digest_bytes(&self) -> usize {
+        size_of::<StateDigest>() * usize::from(self.digest.is_some())
     }
 
     /// Appends the packet, for `unencrypted` to encrypt.
     #[inline(always)]
     pub fn write(self, key: &ShortTagKey, out: &mut Vec<u8>, unencrypted: &mut Unencrypted) {
         const MOST_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES + SHORT_TAG_BYTES;
-        let (start, len) = (out.len(), self.codes.len());
+        let (start, len) = (out.len(), self.digest_bytes() + self.codes.len());
         out.put(&[0; MOST_BYTES]);
         let room: &mut [u8; MOST_BYTES] = out.last_chunk_mut().expect("it has just been added");
         room[..HEADER_BYTES].copy_from_slice(&self.header.to_be_bytes());
-        copy_in_pieces::<4>(self.codes, &mut room[HEADER_BYTES..]);
+        room[HEADER_BYTES..][..4].copy_from_slice(&self.digest.unwrap_or_default().0.to_le_bytes());
+        copy_in_pieces::<4>(self.codes, &mut room[HEADER_BYTES + self.digest_bytes()..]);
         out.truncate(start + HEADER_BYTES + len + SHORT_TAG_BYTES);
         unencrypted.with_short_tags.add(key, self.nonce, out, (start + HEADER_BYTES, len));
     }
@@ -179,7 +188,7 @@ mod tests {
     use crate::Entropy;
 
     #[test]
-    fn bare_steps_are_the_bytes_of_the_general_form() {
+    fn compact_steps_are_the_bytes_of_the_general_form() {
         let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
         let mut written = 0;
         for _ in 0..20_000 {
@@ -191,11 +200,19 @@ mod tests {
                 Account { tick, fillers, credit, spare, skipped_ticks, ..Account::default() };
             let (epoch, codes) =
                 (Epoch(below(9) as u32), Vec::from_iter((0..below(20)).map(|_| below(256) as u8)));
-            let Some(bare) = BareSteps::new(account, epoch, &codes) else { continue };
-            let general =
-                Outgoing { account, marks: &[], state: &[], payload: Payload::Steps(&codes) };
+            let (digest, steps) = (
+                (below(2) == 0).then(|| StateDigest(below(1 << 32) as u32)),
+                Payload::Steps(&codes),
+            );
+            let Some(usual) = CompactSteps::new(account, epoch, digest, &codes) else { continue };
+            let general = Outgoing {
+                account,
+                marks: &[],
+                state: &[],
+                payload: digest.map_or(steps, |it| Payload::Digest(it, Some(&steps))),
+            };
             let (key, mut both) = (ShortTagKey(entropy.bytes()), Vec::new());
-            bare.write(&key, &mut both, &mut unencrypted);
+            usual.write(&key, &mut both, &mut unencrypted);
             assert!(general.fits_short_header());
             assert!(general.write_compact(&key, epoch, &mut both, &mut unencrypted));
             unencrypted.encrypt(&mut both);

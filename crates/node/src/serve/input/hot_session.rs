@@ -237,11 +237,13 @@ impl HotSession {
         !is_in_same_span || self.is_stuck || !self.dialect.predicts()
     }
 
-    /// The step codes since the last reply, if its client needs no more than those to reach `tick`.
+    /// The step codes since the last reply, if its client needs no others to reach `tick`, and whether
+    /// it is due a digest with them.
     #[inline(always)]
-    pub fn bare_steps(&self, tick: Tick) -> Option<&[u8]> {
+    pub fn new_steps(&self, tick: Tick) -> Option<(&[u8], bool)> {
+        let follows = !self.wants_state && self.confirmed() <= self.replied_tick;
         match self.unconfirmed.news(self.replied_tick)? {
-            Payload::Steps(codes) if !self.wants_state && !self.is_digest_due(tick) => Some(codes),
+            Payload::Steps(codes) if follows => Some((codes, self.is_digest_due(tick))),
             _ => None,
         }
     }
@@ -268,7 +270,7 @@ impl HotSession {
             }
             if replies == Replies::Delta
                 && marks.is_empty()
-                && let Some(codes) = self.bare_steps(tick)
+                && let Some((codes, false)) = self.new_steps(tick)
             {
                 return Payload::Steps(codes);
             }

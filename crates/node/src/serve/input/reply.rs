@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Game;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_wire::state::{Account, BareSteps, Downlink, MAX_SEND_EVERY, Outgoing, Payload};
+use surefoot_wire::state::{Account, CompactSteps, Downlink, MAX_SEND_EVERY, Outgoing, Payload};
 use surefoot_wire::{MAX_PACKET_BYTES, Slot, parts};
 
 use super::client_path::ClientPath;
@@ -38,7 +38,7 @@ pub(in crate::serve) fn reply_in_farewell<G: Game>(serving: &mut Serving<G>, slo
     write(serving, slot, None, true);
 }
 
-/// What a shard's answers have in common while it is at ease. Nearly all are then bare step codes.
+/// What a shard's answers have in common while it is at ease. Nearly all are then a few step codes.
 #[derive(Clone, Copy)]
 pub(super) struct UsualReplies {
     clock: u64,
@@ -54,7 +54,7 @@ impl UsualReplies {
             .then(|| UsualReplies { clock: replica.sessions.clock, until: replica.log.end() })
     }
 
-    /// Makes the reply that [`write`] would, if that is bare step codes. Otherwise it does nothing.
+    /// Makes the reply that [`write`] would, if that is a [`CompactSteps`]. Otherwise it does nothing.
     #[inline(always)]
     pub fn write<G: Game>(
         self,
@@ -70,8 +70,9 @@ impl UsualReplies {
         (session.marks.is_empty() && !hot.awaits_lease() && hot.can_expand(tick)).then_some(())?;
         let credit = session.credit(self.clock) as u8;
         let account = Account { tick, fillers, credit, spare, ..Account::default() };
-        let (key, steps) = (hot.short_tag_key(tick)?, hot.bare_steps(tick)?);
-        let reply = BareSteps::new(account, *epoch, steps)?;
+        let (key, (codes, has_digest)) = (hot.short_tag_key(tick)?, hot.new_steps(tick)?);
+        let reply =
+            CompactSteps::new(account, *epoch, has_digest.then_some(session.digest), codes)?;
         players.pending.packet(
             (cx.env.now, &mut cx.replies),
             self.until,
