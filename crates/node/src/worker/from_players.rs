@@ -19,7 +19,8 @@ use crate::serve::input::whereabouts::Whereabouts;
 
 /// So many packets are opened before the first is stepped. Their copies stay in the nearest cache.
 const GROUP: usize = 64;
-/// A session's head is fetched a group ahead, and its state so many packets before it is stepped.
+/// A session's head is fetched so many packets before it is opened, and its state before it is stepped.
+const HEADS_AHEAD: usize = 16;
 const STATES_AHEAD: usize = 4;
 
 /// The session that an Input or a Probe names, and which packet of its batch that is.
@@ -124,7 +125,7 @@ impl<G: Game> Worker<G> {
                 Whereabouts::of(led, it.slot, [Address::of(packet), Address::of(packet.bytes)])
             }));
         }
-        ahead.whereabouts.iter().take(GROUP).for_each(Whereabouts::prefetch_head);
+        ahead.whereabouts.iter().take(HEADS_AHEAD).for_each(Whereabouts::prefetch_head);
         let mut done = 0;
         for group in places.chunks(GROUP) {
             self.open_copies(group, batch, &mut ahead.whereabouts[done..], &mut ahead.openers);
@@ -181,6 +182,7 @@ impl<G: Game> Worker<G> {
                 continue;
             };
             for place in run {
+                whereabouts.get(nth + HEADS_AHEAD).inspect(|it| it.prefetch_head());
                 players.prefetch_changes(place.slot);
                 if let Some(session) = replica.sessions.get(place.slot) {
                     whereabouts[nth].footprint = session.likely_footprint;
@@ -225,7 +227,6 @@ impl<G: Game> Worker<G> {
             // No packet can make a usual shard unusual.
             is_unusual = is_unusual && inputs::is_unusual(&serving);
             whereabouts.get(nth + STATES_AHEAD).inspect(|it| it.prefetch_step::<G>());
-            whereabouts.get(nth + GROUP).inspect(|it| it.prefetch_head());
             if serving.cx.env.extrapolation == 0
                 && let Some(next) = run.get(nth + 1)
             {

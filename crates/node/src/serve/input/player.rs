@@ -51,17 +51,13 @@ impl<G: Game> Player<'_, G> {
         if is_traced(id, tick) && input.is_some() {
             self.cx.io.traced.add((id, self.stepper.slot), tick, self.stepper.log_end().0);
         }
-        self.note_step::<COPY>(blocks, input).map(|()| true)
+        self.note_step(blocks, input).map(|()| true)
     }
 
     /// Notes the step that the session has just made, which changed only `blocks`. It uses up
     /// `cx.before_step`. After an error, replies are whole.
     #[inline(always)]
-    fn note_step<const COPY: bool>(
-        &mut self,
-        blocks: Blocks,
-        input: Option<&G::Input>,
-    ) -> Result<(), Box<Incident>> {
+    fn note_step(&mut self, blocks: Blocks, input: Option<&G::Input>) -> Result<(), Box<Incident>> {
         let (cx, session, hot) = (&mut *self.cx, &*self.stepper.session, &mut self.local.hot);
         let (before, after) = (&mut cx.before_step.0, &session.state);
         input.inspect(|input| hot.dialect.note_step::<G>(session.tick, input));
@@ -70,16 +66,8 @@ impl<G: Game> Player<'_, G> {
             Unconfirmed::Untracked => {}
             Unconfirmed::Bytes(bytes) => bytes.note(blocks, bytes_of(before), bytes_of(after)),
             Unconfirmed::Steps(codes) => {
-                let coded = cx.env.guard.run(
-                    session.id,
-                    Call::Step,
-                    #[inline(always)]
-                    || {
-                        let states = (bytes_of_mut(before), bytes_of(after));
-                        steps::code::<G>(blocks, states, echoed, &mut cx.step_code)
-                    },
-                );
-                match coded {
+                let encode = || code::<G>(blocks, (before, after), echoed, &mut cx.step_code);
+                match cx.env.guard.run(session.id, Call::Step, encode) {
                     Ok(Code::Word(word)) => codes.push_word(word, size_of::<G::State>()),
                     Ok(Code::Written { .. }) => codes.push(&cx.step_code, size_of::<G::State>()),
                     Err(incident) => {
@@ -91,4 +79,15 @@ impl<G: Game> Player<'_, G> {
         }
         Ok(())
     }
+}
+
+/// As a call of its own, it is one copy for all callers, and leaves the guard small enough to be inlined.
+#[inline(never)]
+fn code<G: Game>(
+    blocks: Blocks,
+    (before, after): (&mut G::State, &G::State),
+    input: Option<&G::Input>,
+    out: &mut Vec<u8>,
+) -> Code {
+    steps::code::<G>(blocks, (bytes_of_mut(before), bytes_of(after)), input, out)
 }
