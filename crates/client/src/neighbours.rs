@@ -17,6 +17,9 @@ const GONE_AFTER: Duration = Duration::from_millis(280);
 /// Longer than it takes to find another view server.
 const GONE_AFTER_SILENCE: Duration = Duration::from_millis(2_500);
 const SIGHTINGS_KEPT: usize = 32;
+const LEAST_SPARE_TICKS: f64 = 1.0;
+const UNNOTICED_HALT_TICKS: f64 = 7.5;
+const UNNOTICED_LOSS: f64 = 0.05;
 /// The usual wait is judged by so many of the last.
 const WAITS: usize = 5;
 /// A player's pace is measured over this long, or over all that is kept.
@@ -56,6 +59,8 @@ pub struct Neighbours {
     tracks: BTreeMap<SessionId, Track>,
     view_at: Time,
     between_views: Waits,
+    /// The running share of views that came a whole turn late or more.
+    loss: f64,
     advanced_at: Time,
     interval: ViewInterval,
 }
@@ -101,6 +106,8 @@ impl Neighbours {
 
     /// Takes in a view.
     pub fn handle_view(&mut self, now: Time, view: &View, mut report: impl FnMut(NeighbourEvent)) {
+        let is_gap = (now - self.view_at).div_duration_f64(TICK) > 1.6 * self.between_views.usual;
+        self.loss += (f64::from(is_gap) - self.loss) / 64.0;
         self.between_views.add((now - self.view_at).min(SLOWEST_VIEWS));
         self.view_at = now;
         for &sighting in &view.neighbours {
@@ -123,7 +130,7 @@ impl Neighbours {
     /// Moves everybody on to `now`.
     pub fn advance(&mut self, now: Time, report: impl FnMut(NeighbourEvent)) {
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        let spare = self.between_views.usual;
+        let spare = self.spare_ticks();
         self.tracks.values_mut().for_each(|track| track.advance(now, elapsed, spare));
         if now - self.view_at >= GONE_AFTER_SILENCE + self.interval.extra() {
             self.remove(|_| true, report);
@@ -138,6 +145,17 @@ impl Neighbours {
     /// One of them, as of the last [`Neighbours::advance`].
     pub fn get(&self, session: SessionId) -> Option<Neighbour> {
         self.tracks.get(&session).map(Track::drawn)
+    }
+
+    /// How late a sighting may come before its player halts. Covering a lost view delays everybody by
+    /// a whole view. That is worth it if the halt would be long, or would happen often.
+    fn spare_ticks(&self) -> f64 {
+        let turn = self.between_views.usual;
+        if turn > UNNOTICED_HALT_TICKS || self.loss > UNNOTICED_LOSS {
+            turn
+        } else {
+            LEAST_SPARE_TICKS
+        }
     }
 
     fn remove(
@@ -192,7 +210,7 @@ impl Track {
     }
 
     /// Plays at between half and twice its pace, so as to reach the newest sighting when the next is
-    /// overdue by `spare` and by twice the jitter. With a view's time to spare, one lost view does not show.
+    /// overdue by `spare` and by twice the jitter.
     fn advance(&mut self, now: Time, elapsed: Duration, spare: f64) {
         let delay = self.between_sightings.usual + spare + 2.0 * self.jitter;
         let wanted = delay - (now - self.sightings[0].0).div_duration_f64(TICK);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use surefoot_game::prefetch;
 use surefoot_game::{Presence, SessionId, Time};
 use surefoot_wire::view::{
     Ack, Baseline, CodedView, Codes, Entries, EntryBuffer, MAX_HANDLES, Sighting,
@@ -11,8 +12,6 @@ use surefoot_wire::{Entropy, MAX_PACKET_BYTES};
 
 use crate::choice::{Chooser, Chosen, Memory, Sight, with_slack};
 
-/// At 20 views a second, every other one chooses anew. The rest cost half as much.
-const CHOOSE_AFTER: Duration = Duration::from_millis(75);
 /// So many of the first are in every view.
 const FOREMOST: usize = 16;
 /// A neighbour who has waited so long goes before all but the foremost.
@@ -29,6 +28,8 @@ pub(crate) struct Quota {
     pub bytes_per_s: usize,
     /// The time between its views.
     pub interval: Duration,
+    /// The least time between two choices of who is in view.
+    pub choose_after: Duration,
 }
 
 /// The working memory of one thread's streams.
@@ -184,17 +185,34 @@ impl Stream {
         shop: &'a mut Workshop,
     ) -> (CodedView<'a>, usize) {
         self.number += 1;
-        let is_chosen_now = self.chosen_at.is_none_or(|at| now - at >= CHOOSE_AFTER);
+        prefetch(&self.handles[..]);
+        let is_chosen_now = self.chosen_at.is_none_or(|at| now - at >= quota.choose_after);
         if is_chosen_now {
             self.chosen_at = Some(now);
             self.choose(sight, quota.nearest, shop);
         }
-        for handle in self.most_urgent(quota, &mut shop.queue) {
+        // Thousands of clients' baselines fit no cache. All that this view needs is asked for at once.
+        let due = self.most_urgent(quota, &mut shop.queue);
+        for handle in due.clone() {
             let Handle::Held(held) = &mut self.handles[handle] else { continue };
-            let look_again = || sight.of(sight.world.place_of(held.session)?).map(|it| it.member);
-            match if is_chosen_now { Some(held.member) } else { look_again() } {
-                Some(member) => (held.member, held.is_due) = (member, true),
+            held.is_due = true;
+            held.learn(self.taken);
+            match held.base.filter(|_| held.kept_in > 0) {
+                Some(which) => prefetch(&self.baselines[handle][usize::from(which)]),
+                None => prefetch(&self.baselines[handle]),
+            }
+            match if is_chosen_now { Some(held.member) } else { sight.world.place_of(held.session) }
+            {
+                Some(member) => {
+                    held.member = member;
+                    prefetch(sight.world.presence_at(member));
+                }
                 None => self.handles[handle] = Handle::Gone { since: self.number },
+            }
+        }
+        for handle in due.filter(|_| !is_chosen_now) {
+            if matches!(self.handles[handle], Handle::Held(it) if sight.of(it.member).is_none()) {
+                self.handles[handle] = Handle::Gone { since: self.number };
             }
         }
         let is_looking = shop.chooser.is_still_looking(&self.memory);
@@ -265,7 +283,7 @@ impl Stream {
         &mut self,
         Quota { bytes_per_s, interval, .. }: Quota,
         queue: &'a mut Vec<u64>,
-    ) -> impl Iterator<Item = usize> + use<'a> {
+    ) -> impl Iterator<Item = usize> + Clone + use<'a> {
         let interval_ms = (interval.as_millis() as usize).max(1);
         let income = (bytes_per_s * interval_ms / 1_000).min(MAX_PACKET_BYTES) as isize;
         self.allowance_bytes = (self.allowance_bytes + income).min(MAX_PACKET_BYTES as isize);
@@ -324,7 +342,6 @@ impl Stream {
             match handle {
                 Handle::Held(held) if held.is_due => {
                     let sighting = Sighting::from(sight.world.presence_at(held.member));
-                    held.learn(taken);
                     let base = held.base.map(|which| (which, &baselines[usize::from(which)]));
                     if entries.sighting(&sighting, base, held.kept_in == 0) {
                         if held.kept_in == 0 {

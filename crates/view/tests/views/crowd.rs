@@ -121,7 +121,7 @@ fn a_grant_counts_only_for_its_own_player_under_a_known_key_and_until_its_date()
 
 #[test]
 fn the_delay_follows_the_rate_of_views() {
-    for (hz, behind_ticks) in [(20, 7.0..13.0), (10, 17.0..26.0), (5, 25.0..41.0)] {
+    for (hz, behind_ticks) in [(20, 4.0..10.0), (10, 17.0..26.0), (5, 25.0..41.0)] {
         let mut rig = crowd(1, 32);
         rig.set_view_rate(hz);
         rig.run(300, |_| {});
@@ -131,6 +131,16 @@ fn the_delay_follows_the_rate_of_views() {
             assert!(behind_ticks.contains(&behind), "{behind} ticks at {hz} Hz");
         });
     }
+}
+
+#[test]
+fn where_views_are_often_lost_the_delay_grows_until_that_does_not_show() {
+    let (mut rig, mut drawn) = (crowd(1, 32), Vec::new());
+    rig.run(900, |rig| {
+        rig.down.retain(|_| rig.now.millis() % 400 < 350);
+        drawn.extend(rig.neighbours.iter().map(|it| it.tick));
+    });
+    assert!(drawn[400..].windows(2).all(|it| (0.9..1.1).contains(&(it[1] - it[0]))));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Each handle has two baselines at the client. The server codes against the one that it knows to be
 //! there, and meanwhile has the other replaced. So neither end keeps a history of views.
 
-use surefoot_game::SessionId;
+use surefoot_game::{SessionId, prefetch};
 
 use super::baseline::{Baseline, read_replacements, read_whole, write_whole};
 use super::bits::{BitReader, BitWriter};
@@ -200,6 +200,8 @@ impl Roster {
     }
 
     fn read_entries(&mut self, coded: &CodedView) -> Result<View, Rejected> {
+        // A load generator has thousands of rosters.
+        prefetch(&self.baselines[..]);
         let (mut bits, mut origin_mm) = (BitReader::new(coded.entries), [0; 3]);
         let neighbours = Vec::with_capacity(coded.entries.len() / 6);
         let unsighted = Vec::with_capacity(self.sessions.len());
