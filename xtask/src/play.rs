@@ -8,7 +8,9 @@ use xshell::{Shell, cmd};
 
 use crate::web;
 
-const DEFAULT_BOTS: &str = "150";
+const DEFAULT_BOTS: &str = "400";
+/// So that the page shows a crowd.
+const VIEWS: [(&str, &str); 2] = [("SUREFOOT_VIEW_NEAREST", "250"), ("SUREFOOT_VIEW_BUDGET", "11500")];
 
 /// Ends by becoming `surefoot up`, so that Ctrl-C reaches it alone.
 pub fn play(shell: &Shell, up_flags: &[String]) -> Result<()> {
@@ -22,6 +24,7 @@ pub fn play(shell: &Shell, up_flags: &[String]) -> Result<()> {
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);
     }
+    up.envs(VIEWS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     match web::build(shell) {
         Ok(()) => _ = up.args(["--page", "web"]),
         Err(error) => {

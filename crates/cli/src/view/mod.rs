@@ -80,7 +80,7 @@ pub struct View {
     #[arg(long, env = "SUREFOOT_SAME_RULES_AS", value_name = "BUILD")]
     same_rules_as: Option<String>,
     /// How many players each client has in view, unless its token grants more
-    #[arg(long, value_name = "N", default_value_t = 100)]
+    #[arg(long, env = "SUREFOOT_VIEW_NEAREST", value_name = "N", default_value_t = 100)]
     #[arg(value_parser = value_parser!(u16).range(1..=MAX_NEAREST as i64))]
     nearest: u16,
     /// How many of its nearest figures each client is sent, besides those players
@@ -88,7 +88,7 @@ pub struct View {
     #[arg(value_parser = value_parser!(u16).range(0..=MAX_NEAREST as i64))]
     nearest_figures: u16,
     /// The most bytes a second of each client's views of players, and as many again for figures
-    #[arg(long, value_name = "BYTES", default_value_t = 9_000)]
+    #[arg(long, env = "SUREFOOT_VIEW_BUDGET", value_name = "BYTES", default_value_t = 9_000)]
     #[arg(value_parser = value_parser!(u16).range(MIN_BYTES_PER_S as i64..=24_000))]
     budget: u16,
     /// How many threads serve clients [default: one for each core, up to 8]
