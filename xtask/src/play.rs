@@ -10,7 +10,8 @@ use crate::web;
 
 const DEFAULT_BOTS: &str = "400";
 /// So that the page shows a crowd.
-const VIEWS: [(&str, &str); 2] = [("SUREFOOT_VIEW_NEAREST", "250"), ("SUREFOOT_VIEW_BUDGET", "11500")];
+const VIEWS: [(&str, &str); 2] =
+    [("SUREFOOT_VIEW_NEAREST", "250"), ("SUREFOOT_VIEW_BUDGET", "11500")];
 
 /// Ends by becoming `surefoot up`, so that Ctrl-C reaches it alone.
 pub fn play(shell: &Shell, up_flags: &[String]) -> Result<()> {

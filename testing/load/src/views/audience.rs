@@ -92,6 +92,7 @@ impl<G: Game> Audience<G> {
             judge: Judge {
                 game,
                 pages,
+                recent: HashMap::default(),
                 measure_from,
                 ranked_at: Time(0),
                 tally: <_>::default(),

@@ -19,6 +19,8 @@ use crate::tally::Spread;
 const NEAREST: usize = 32;
 /// Finding the true nearest means looking at every player, so only one view in this long is used.
 const RANK_EVERY: Duration = Duration::from_millis(25);
+/// Or in this long for each player, if that is longer.
+const RANK_EVERY_PER_PLAYER: Duration = Duration::from_micros(10);
 
 /// A view, who got it and when.
 pub(super) struct Received {
@@ -121,6 +123,9 @@ impl Quantiles {
 pub(super) struct Judge<G> {
     pub game: Arc<G>,
     pub pages: HashMap<SessionId, Arc<Page>>,
+    /// Each player's saved state that was last looked up. In a crowd, many are sent the same one, and
+    /// the ledger's pages are in other cores' caches.
+    pub recent: HashMap<SessionId, Entry>,
     pub measure_from: Time,
     pub ranked_at: Time,
     pub tally: ViewTally,
@@ -134,9 +139,14 @@ impl<G: Game> Judge<G> {
         let Received { by, at, view, is_of_figures } = received;
         let mut is_early = false;
         let mut saved = |session, tick| {
+            if let Some(it) =
+                self.recent.get(&session).filter(|it| it.presence.tick.0 as u32 == tick)
+            {
+                return Some(*it);
+            }
             let trail = self.pages.get(&session)?.trail.lock();
             is_early |= trail.is_ahead(tick);
-            trail.saved(tick).copied()
+            trail.saved(tick).copied().inspect(|it| _ = self.recent.insert(session, *it))
         };
         let viewer = saved(*by, view.tick);
         let players = view.neighbours.iter().filter(|_| !is_of_figures);
@@ -164,7 +174,8 @@ impl<G: Game> Judge<G> {
                 self.tally.players.staleness.record(*at - other.made_at);
             }
         }
-        let is_ranked = *at >= self.measure_from && *at - self.ranked_at >= RANK_EVERY;
+        let every = RANK_EVERY.max(RANK_EVERY_PER_PLAYER * self.pages.len() as u32);
+        let is_ranked = *at >= self.measure_from && *at - self.ranked_at >= every;
         if let Some(viewer) = viewer.filter(|_| is_ranked) {
             self.ranked_at = *at;
             self.rank(&viewer, view);
