@@ -102,10 +102,25 @@ fn a_client_replays_a_run_of_fillers_from_its_mark() {
 }
 
 #[test]
-fn a_new_owner_sends_a_distant_client_its_whole_state_once() {
-    for lost in [0, 1] {
+fn a_new_owner_sends_no_whole_state_to_a_client_that_predicts_its_own() {
+    for delay in [0, 15] {
         let mut cluster = playing();
         let before = crash_with_replies_lost(&mut cluster);
+        assert_eq!(count_whole_states(&mut cluster, 200, 0, delay), 0);
+        assert!(cluster.confirmed(0).unwrap().since(before) >= 180);
+        assert_sound(&cluster);
+    }
+}
+
+#[test]
+fn a_new_owner_sends_a_distant_client_its_whole_state_once_if_it_has_missed_fillers() {
+    for lost in [0, 1] {
+        let mut cluster = playing();
+        let player = cluster.players.pop().unwrap();
+        cluster.run(90);
+        cluster.players.push(player);
+        let before = cluster.confirmed(0).unwrap();
+        cluster.servers[cluster.leader()].worker = None;
         assert_eq!(count_whole_states(&mut cluster, 200, lost, 15), 1);
         assert!(cluster.confirmed(0).unwrap().since(before) >= 180);
         assert_sound(&cluster);

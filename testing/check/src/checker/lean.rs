@@ -7,6 +7,8 @@
 //! It never judges a state to be wrong. At a reply that it did not expect, the harness ends it, and
 //! gives that reply to the real client and the checker.
 
+use std::net::SocketAddr;
+
 use surefoot_client::Client;
 use surefoot_game::fixed::mix;
 use surefoot_game::{Playtest, SessionId, Tick, Time};
@@ -66,6 +68,12 @@ impl<G: Playtest> Lean<G> {
     #[inline]
     pub fn confirmed_input(&self) -> &G::Input {
         &self.confirmed_input
+    }
+
+    /// The newest owner that has been heard.
+    #[inline]
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// The tick of the newest input.
@@ -150,9 +158,10 @@ impl<G: Playtest> Lean<G> {
         is_expected
     }
 
-    /// The same for the replies that a delay or a loss brings: a digest alone, a state that has been
-    /// seen, or codes that begin at another tick. Where codes are missing, a real client too goes by
-    /// its prediction and the digest. Without a digest it confirms nothing, and nor does this.
+    /// The same for the replies that a delay, a loss or a takeover brings: a digest alone, a state that
+    /// has been seen, codes that begin at another tick, or a new owner's next state. Where codes are
+    /// missing, a real client too goes by its prediction and the digest. Without a digest it confirms
+    /// nothing, and nor does this.
     pub fn accepts_any(
         &mut self,
         audit: &mut Audit<G>,
@@ -165,14 +174,19 @@ impl<G: Playtest> Lean<G> {
             tick.0.checked_sub(head).filter(|it| *it <= self.sent as u64).map(|it| it as usize)
         };
         let lines = reply.since.and_then(lines_until).zip(lines_until(account.tick));
+        let goes_on = reply.epoch > self.epoch
+            && account.tick > self.confirmed
+            && !reply.is_useless_from(self.confirmed);
         let is_expected = matches!(reply.form, Form::Steps | Form::Digest)
-            && (reply.epoch, account.fillers) == (self.epoch, self.fillers)
+            && (reply.epoch == self.epoch || goes_on)
+            && account.fillers == self.fillers
             && reply.marks.is_empty()
             && lines.is_some_and(|(first, end)| self.script.allows(first..end, reply));
         if is_expected && reply.is_useless_from(self.confirmed) {
             audit.judge(self.session, account.tick, self.allowance.check(now, account));
             audit.count(&Ok(()), true);
         } else if is_expected {
+            self.epoch = reply.epoch;
             self.confirm(audit, now, account, sent_at);
         }
         is_expected
@@ -247,6 +261,12 @@ impl<G: Playtest> Checker<G> {
         })
     }
 
+    /// A [`Lean`] has accepted the state at `tick` from a new owner, at the address `server`.
+    pub fn note_lean_takeover(&mut self, server: SocketAddr, tick: Tick) {
+        (self.heard_from, self.lean_takeover) = (Some(server), tick);
+        self.chain.history.pin();
+    }
+
     /// Brings the checker to where it would be if there had been no `lean`, whose last reply came at
     /// `heard_at`. Returns the bot as it was after the last input that was sent.
     pub fn end_lean(
@@ -278,6 +298,9 @@ impl<G: Playtest> Checker<G> {
         }
         chain.history.extend(lines.iter().map(|line| line.step));
         (chain.tick, chain.state) = (tick, *state);
+        if head < self.lean_takeover {
+            chain.history.pin();
+        }
         if chain.history.is_full() {
             chain.history.turn_page(tick, chain.fillers, state, audit.forgets_nothing);
         }

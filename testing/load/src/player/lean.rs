@@ -91,12 +91,16 @@ impl<G: Playtest> Device<G> {
         let (Some(lean), Some(client)) = (&mut self.lean, &mut self.client) else { return false };
         // A packet is opened in place, and the client may have to open it again.
         packet.clone_into(&mut stage.packet);
-        let (local, confirmed) = (self.rhythm.local(now), lean.confirmed());
-        if let Some((_, second)) = self.heard.filter(|(last, _)| *last == from)
+        let (local, confirmed, epoch) = (self.rhythm.local(now), lean.confirmed(), lean.epoch());
+        if let Some(heard) = self.heard
             && Kind::of(packet) == Ok(Kind::State)
             && let Ok(reply) = &mut client.open_reply(&mut stage.packet)
+            && (heard.0 == from || reply.epoch > epoch)
             && lean.accepts_any(&mut stage.audit, now, reply, sent_at(&self.meter))
         {
+            if reply.epoch > epoch {
+                session.checker.note_lean_takeover(from, reply.account.tick);
+            }
             if lean.confirmed() > confirmed {
                 client.confirm_without_states(local, reply);
             } else {
@@ -112,7 +116,7 @@ impl<G: Playtest> Device<G> {
             stage.books.tally.populations[self.meter.population()].states_checked += 1;
             stage.books.tally.lean_states += 1;
             if self.lean.as_ref().is_some_and(|it| it.confirmed() > confirmed)
-                && second != second_of(now)
+                && heard != (from, second_of(now))
             {
                 self.locate(now, from, session, stage);
             }

@@ -60,6 +60,15 @@ fn lean_players_pace_and_fail_over_as_real_ones_do() {
 }
 
 #[test]
+fn players_stay_lean_through_a_failover() {
+    let [calm, with_kill] = ["", KILL].map(|keys| {
+        let (report, lean) = play_both(keys, Planted::Nothing, |_, _| Some(7));
+        ((1.0 - lean) * report.players.states_checked as f64).round()
+    });
+    assert!(with_kill <= calm, "real clients checked {with_kill} states, and {calm} with no kill");
+}
+
+#[test]
 fn steady_players_do_as_real_ones_at_the_edge_of_a_prompt_reply() {
     let keys = format!("clock_error_ppm = [-8000, 8000]\nframe_hz = [20, 240]\n{KILL}");
     // The round trip swells from nothing to 60 ms every three seconds.

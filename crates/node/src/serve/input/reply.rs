@@ -171,6 +171,12 @@ fn choose_telling<G: Game>(Player { stepper, local, cx, .. }: &mut Player<G>) ->
     let has_played_on = !local.whole_states.follows_login
         && cx.env.game.surroundings().is_none()
         && confirmed.is_some_and(|it| it.era() == account.tick.era());
+    // After a crash, the last leader's final replies are lost to a large part of its players. Whole
+    // states for them all would be a burst of a hundred times the usual bytes.
+    let is_inherited = has_played_on && !hot.holds_first_tick();
+    if is_inherited && !hot.wants_state() && stepper.session.marks.is_empty() {
+        return Telling::AfterWhole;
+    }
     let to = Recipient {
         confirmed,
         can_replay: hot.holds_first_tick() || has_played_on,

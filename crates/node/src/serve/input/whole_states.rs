@@ -15,7 +15,7 @@ const MOST_DOUBLINGS: u8 = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Telling {
     InFull,
-    /// It has a digest, and builds on the whole state that is on its way.
+    /// It has a digest, and builds on the whole state that is on its way, or on the client's prediction.
     AfterWhole,
     Withheld,
 }
