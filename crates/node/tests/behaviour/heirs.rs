@@ -4,10 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use surefoot_node::counters::{Count, Dropped};
+use surefoot_node::map;
+use surefoot_node::settings::{Admit, Settings};
 
 use crate::cluster::player::Player;
 use crate::cluster::toy::ON_STEP;
-use crate::cluster::{Cluster, PASS};
+use crate::cluster::{Cluster, PASS, record};
 
 const PLAYERS: u8 = 200;
 
@@ -128,4 +130,29 @@ fn an_heir_with_time_to_spare_replays_without_a_rest() {
     cluster.run_spaced(10, Duration::from_micros(1));
     assert!(!has_work_left(&cluster));
     assert!(steps_by_pass(cluster, PASS, |_| false).iter().map(|it| it.0).sum::<u64>() < 2_000);
+}
+
+/// The milliseconds from the first shard that an heir opens to its last, if it is so busy.
+fn opening_ms(busy_percent: u32) -> usize {
+    let settings = Settings { admit: Admit::Everyone, ..Settings::default() };
+    let mut cluster: Cluster = Cluster::found(map::Cluster { shards: 12, ..record() }, 1, settings);
+    cluster.players.extend((2..u8::MAX).map(|number| Player::new(cluster.now, number)));
+    cluster.run_until(|it| it.players.iter().all(|it| it.client.round_trip().is_some()));
+    let gap = Duration::from_millis(1);
+    cluster.servers.iter_mut().for_each(|it| it.pass.previous_took = gap * busy_percent / 100);
+    (0..4).for_each(|_| cluster.run_spaced(250, gap));
+    cluster.servers[0].worker = None;
+    let opened = Vec::from_iter((0..600).map(|_| {
+        cluster.run_spaced(1, gap);
+        cluster.servers[1].worker.as_ref().unwrap().counters().counts[Count::Failovers]
+    }));
+    let all = opened[opened.len() - 1];
+    assert!(all >= 2 && cluster.count(Count::Fillers) == 0, "{all} shards");
+    opened.iter().filter(|it| (1..all).contains(it)).count()
+}
+
+#[test]
+fn a_full_heir_opens_its_shards_one_after_another_and_an_idle_one_all_at_once() {
+    let [idle, full] = [0, 85].map(opening_ms);
+    assert!(idle == 0 && (3..20).contains(&full), "{idle} ms and {full} ms");
 }
