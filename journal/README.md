@@ -30,6 +30,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Overload](decisions/overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding | Partly superseded by [no-ejection-for-lateness](decisions/no-ejection-for-lateness.md) and [the-reserve](decisions/the-reserve.md) |
 | [Slowed time](decisions/slowed-time.md) | Falling behind is cheap, and a worker that cannot afford its players slows their time. Parking them in turns lost | Current |
 | [A disk that cannot keep up](decisions/slow-disks.md) | It leaves out what a later checkpoint replaces | Current |
+| [200,000 players, with servers to spare](decisions/fleet-with-spares.md) | What the shorter naps, the leaner packets and placement by lateness give on a fleet | Current |
 | [Pressure](decisions/pressure.md) | One measure and one table of reactions, the law that steers slowed time, the network's limit, and troubles that all share | Current |
 | [Near the limit](decisions/no-ejection-for-lateness.md) | Why lateness no longer ejects, how balance and admission were calmed, and what poor links lose across a throttle | Partly superseded by [stepping-aside](decisions/stepping-aside.md) and [the-reserve](decisions/the-reserve.md) |
 | [Seeing lateness](decisions/seeing-lateness.md) | Each server's share of inputs on time, and its cause, without asking a client | Current |

@@ -90,3 +90,22 @@ We had expected to delete 900. The witnesses, the quorum and the join by name di
 Shard 0's replicas are a model there, and only its rule for the head is the real one. The node's tests `facts_head` cover that entry through a failover, a stop and a salvage. No worker runs, so the other stories still give players facts from the stand-in. Patches, migrations and the purging of old deletions are left to the end-to-end and store tests.
 
 Seven planted bugs, `facts-*`, are each found within 400 seeds.
+
+## The trials of the world, in turn with `5205a21d`
+
+Four trials of `cargo xtask trials world` ran three times on each build, two at a time, on 16 cores each of a quiet machine. The new build was `5fbc3eeb`. **With 100,000 facts it is worse.** The other six trials, of commands, figures, rewinds and the ferry, were not run.
+
+| Trial | | `5205a21d` | With the head |
+| --- | --- | --- | --- |
+| A door | Passed; on time | 3 of 3; 99.79, 99.97, 99.96% | 3 of 3; 99.92, 99.92, 99.89% |
+| The door, put at the kill | Passed; on time | 3 of 3; 99.82, 99.96, 99.97% | 3 of 3; 99.91, 99.79, 99.89% |
+| The plate | Passed | 2 of 3: one missed T1 | 2 of 3: one refused 51 logins |
+| 100,000 facts, 100 changes a second | Passed; on time | 0 of 3; 99.18, 99.54, 99.50% | 0 of 3; **99.20, 97.41, 98.15%** |
+| | A change: p50; p99, in ms | 15, 14, 14; 479, 338, 506 | 17, 24, 18; 1,156, 171, 303 |
+| | CPU an input, in µs | 11.0, 10.9, 10.8 | 11.3, 12.1, 11.6 |
+| | Corrections | 0, 0, 0 | 1, 0, 2 |
+
+In the second round the new build's cores waited 12 s for their host, and otherwise at most 1 s. An earlier set of six runs is missing, because our command cut its output off.
+
+Both builds fill those 16 cores, so a little more work costs much time. The new one took 1 to 7% more for the door too, where facts hardly change. With four servers and 200 players, twice each, the threads that serve facts took 0.45 and 0.47 cores in all, against 0.35 and 0.34.
+Nearly half of that is in the threads that write the notes, and the rest in the API's and the keeper's. We have not tried to take it out.
