@@ -95,7 +95,7 @@ impl Scene {
             bytes_per_s,
             interval: Duration::from_millis(rng.one_of([50, 50, 100])),
         };
-        let (count, views) = (rng.one_of([12, 80, 500]), rng.within(1..4));
+        let (count, views) = (rng.one_of([12, 80, 80, 500, 500, 1_500]), rng.within(1..4));
         outcome.plan =
             format!("{nearest} of {count} players in {bytes_per_s} B/s, {views} view servers");
         let watchers = Vec::from_iter((0..WATCHERS).map(|_| {
