@@ -113,7 +113,7 @@ fn each_extrapolation_has_its_own_fingerprint() {
 }
 
 #[test]
-fn a_step_of_skyreach_takes_under_seven_bytes_and_needs_its_input() {
+fn a_step_of_skyreach_takes_under_six_bytes_and_needs_its_input() {
     const STEPS: usize = 5_000;
     const PLAYERS: u64 = 20;
     let (game, mut code, mut bytes) = (Skyreach::new(3), Vec::new(), 0);
@@ -142,5 +142,5 @@ fn a_step_of_skyreach_takes_under_seven_bytes_and_needs_its_input() {
         }
     }
     let mean = bytes as f64 / STEPS as f64 / PLAYERS as f64;
-    assert!(mean < 7.0, "{mean}");
+    assert!(mean < 6.0, "{mean}");
 }

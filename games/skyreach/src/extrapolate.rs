@@ -42,14 +42,12 @@ pub(crate) fn extrapolate(coder: &mut impl Coder) {
     coder.echo(YAW, Field::at::<u16>(offset_of!(Input, yaw)), 10);
     coder.echo(PITCH, Field::at::<i8>(offset_of!(Input, pitch)), 6);
     let steps = add(coder, STEPS, 1, 0);
-    if add_and_compare(coder, STAMINA, 0, 7) < 0 {
-        coder.update(EXERTED, steps, 0);
-    }
-
     let moved = match mode {
-        Mode::Running | Mode::Sprinting => run(coder),
-        Mode::Gliding => glide(coder),
-        Mode::Airborne | Mode::Sliding => fall(coder),
+        Mode::Running | Mode::Sprinting => run(coder, steps),
+        Mode::Gliding => glide(coder, steps),
+        Mode::Airborne => fall(coder, steps, 1, [0, 1]),
+        // The slope turns a slider aside, and holds it up.
+        Mode::Sliding => fall(coder, steps, 7, [8, 8]),
     };
 
     let head = (coder.get(TRAIL_HEAD) as u8 as usize + 1) % TRAIL_STEPS;
@@ -62,46 +60,56 @@ pub(crate) fn extrapolate(coder: &mut impl Coder) {
     coder.update(Field::at::<u16>(entry + offset_of!(TrailEntry, yaw)), old_yaw, 0);
 }
 
+#[inline(always)]
+fn tire(coder: &mut impl Coder, steps: i64, bits: u32) {
+    if add_and_compare(coder, STAMINA, 0, bits) < 0 {
+        coder.update(EXERTED, steps, 0);
+    }
+}
+
 /// Like the other two ways to move, it returns how far the player went.
 #[inline(always)]
-fn run(coder: &mut impl Coder) -> Vector {
+fn run(coder: &mut impl Coder, steps: i64) -> Vector {
+    tire(coder, steps, 6);
     let (x, z) = (coder.keep(VELOCITY[0], 8), coder.keep(VELOCITY[2], 8));
     coder.update(VELOCITY[1], 0, 0);
     add(coder, STRIDE, Vector { x, y: 0, z }.length(), 0);
     let y = (x * coder.keep(SLOPE_EAST, 3) + z * coder.keep(SLOPE_SOUTH, 3)) / SLOPE_ONE;
-    travel(coder, Vector { x, y, z }, 5)
+    travel(coder, Vector { x, y, z }, [0, 6])
 }
 
 #[inline(always)]
-fn glide(coder: &mut impl Coder) -> Vector {
+fn glide(coder: &mut impl Coder, steps: i64) -> Vector {
+    tire(coder, steps, 7);
     let (x, z) = (coder.keep(VELOCITY[0], 7), coder.keep(VELOCITY[2], 7));
     let y = coder.keep(VELOCITY[1], 7);
     let bank = coder.keep(BANK, 5);
     add(coder, HEADING, bank * TURN_PER_BANK, 0);
     let spread = coder.get(SPREAD) + i64::from(SPREAD_PERCENT_PER_STEP);
     coder.update(SPREAD, spread.min(100), 0);
-    let moved = travel(coder, Vector { x, y, z }, 1);
+    let moved = travel(coder, Vector { x, y, z }, [0, 1]);
     let height = coder.get(POSITION[1]);
     coder.update(FALL_FROM, height, 0);
     moved
 }
 
 #[inline(always)]
-fn fall(coder: &mut impl Coder) -> Vector {
+fn fall(coder: &mut impl Coder, steps: i64, rise_bits: u32, travel_bits: [u32; 2]) -> Vector {
+    tire(coder, steps, 1);
     let (x, z) = (coder.keep(VELOCITY[0], 7), coder.keep(VELOCITY[2], 7));
-    let y = add(coder, VELOCITY[1], -GRAVITY, 7);
-    let moved = travel(coder, Vector { x, y, z }, 6);
+    let y = add(coder, VELOCITY[1], -GRAVITY, rise_bits);
+    let moved = travel(coder, Vector { x, y, z }, travel_bits);
     let highest = coder.get(FALL_FROM).max(coder.get(POSITION[1]));
     coder.update(FALL_FROM, highest, 0);
     moved
 }
 
 #[inline(always)]
-fn travel(coder: &mut impl Coder, expected: Vector, height_bits: u32) -> Vector {
+fn travel(coder: &mut impl Coder, expected: Vector, [level_bits, height_bits]: [u32; 2]) -> Vector {
     Vector {
-        x: add_and_compare(coder, POSITION[0], expected.x, 0),
+        x: add_and_compare(coder, POSITION[0], expected.x, level_bits),
         y: add_and_compare(coder, POSITION[1], expected.y, height_bits),
-        z: add_and_compare(coder, POSITION[2], expected.z, 0),
+        z: add_and_compare(coder, POSITION[2], expected.z, level_bits),
     }
 }
 

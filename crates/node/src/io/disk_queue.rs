@@ -98,7 +98,7 @@ impl Unwritten {
     /// in its outbox afterwards may be sent.
     pub fn seal(&self) -> Batch {
         let mut open = self.lock();
-        let mut batch = open.take(Batch::default(), |log, out| out.put(log)).finish();
+        let mut batch = open.take(Batch::default()).finish();
         batch.ops.push(Op::Seal { by: open.by });
         batch.ops.retain(|_| !open.has_failed);
         batch
@@ -115,22 +115,22 @@ impl OpenBatch {
     }
 
     /// `next` lends its memory to the batch after this one.
-    fn take(&mut self, mut next: Batch, mut write_log: impl FnMut(&[u8], &mut Vec<u8>)) -> Draft {
+    fn take(&mut self, mut next: Batch) -> Draft {
         next.number = BatchNumber(self.draft.number().0 + 1);
         next.ops.clear();
         next.bytes.clear();
         let mut draft = std::mem::replace(&mut self.draft, next.into());
         let batch = &mut draft.batch;
-        let (appends, mut log) = (&mut self.appends, Vec::new());
+        let appends = &mut self.appends;
         let sorted = self.by_shard.sort(&appends.pieces, |it| it.shard);
         let mut ahead = sorted.iter().skip(PIECES_AHEAD);
         for pieces in sorted.chunk_by(|one, next| one.shard == next.shard) {
-            log.clear();
-            for piece in pieces {
-                ahead.next().inspect(|it| prefetch(appends.bytes_of(it)));
-                log.put(appends.bytes_of(piece));
-            }
-            let bytes = put(batch, |out| write_log(&log, out));
+            let bytes = put(batch, |out| {
+                for piece in pieces {
+                    ahead.next().inspect(|it| prefetch(appends.bytes_of(it)));
+                    out.put(appends.bytes_of(piece));
+                }
+            });
             batch.ops.push(Op::Append { shard: pieces[0].shard, bytes });
         }
         appends.pieces.clear();
@@ -242,18 +242,12 @@ impl DiskQueue {
         self.urgent = self.urgent || !self.lock().is_empty();
     }
 
-    /// `write_log` is given all that one op adds to a shard's log.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        empty: impl FnOnce() -> Batch,
-        write_log: impl FnMut(&[u8], &mut Vec<u8>),
-    ) -> Option<Draft> {
+    pub fn poll(&mut self, now: Time, empty: impl FnOnce() -> Batch) -> Option<Draft> {
         if !std::mem::take(&mut self.urgent) {
             return None;
         }
         let next = if self.failed { Batch::default() } else { empty() };
-        let draft = self.lock().take(next, write_log);
+        let draft = self.lock().take(next);
         self.open = BatchNumber(draft.number().0 + 1);
         let draft = (!self.failed).then_some(draft)?;
         self.unsynced.push_back((draft.number(), now, draft.rough_bytes()));

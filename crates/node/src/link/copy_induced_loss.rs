@@ -13,6 +13,8 @@ use super::loss::Loss;
 
 /// A loss began mildly if so many datagrams came before it called for the last doubling.
 const MILD_ARRIVALS: u8 = 6;
+/// The share lags, so heavy noise too passes through the mild ones. But few of its datagrams come in a row.
+const MILD_UNBROKEN_ARRIVALS: u8 = 3;
 /// Only those with more than this count. Copies of smaller ones add too little to be worth a test.
 const LARGE_BYTES: usize = 64;
 /// A loss that stays bearable for longer than this has not been swollen by its copies.
@@ -29,6 +31,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 pub(super) struct CopyInducedLoss {
     phase: Phase,
     mild_arrivals: u8,
+    /// Those of any size that followed no loss.
+    mild_unbroken_arrivals: u8,
     /// When the link last called for no copies, for some, and for at most one.
     clean_at: Time,
     lossy_at: Time,
@@ -51,11 +55,16 @@ impl CopyInducedLoss {
     #[inline]
     pub fn note(&mut self, now: Time, loss: &Loss, bytes: usize) {
         match loss.doublings() {
-            0 => (self.clean_at, self.light_at, self.mild_arrivals) = (now, now, 0),
+            0 => {
+                (self.clean_at, self.light_at) = (now, now);
+                (self.mild_arrivals, self.mild_unbroken_arrivals) = (0, 0);
+            }
             3 => self.lossy_at = now,
             doublings => {
                 self.mild_arrivals =
                     self.mild_arrivals.saturating_add((bytes > LARGE_BYTES).into());
+                self.mild_unbroken_arrivals =
+                    self.mild_unbroken_arrivals.saturating_add(loss.is_unbroken().into());
                 self.lossy_at = now;
                 if doublings == 1 {
                     self.light_at = now;
@@ -82,7 +91,9 @@ impl CopyInducedLoss {
     }
 
     fn is_suspect(&self, now: Time) -> bool {
-        self.mild_arrivals >= MILD_ARRIVALS && now - self.clean_at < SWELLS_WITHIN
+        self.mild_arrivals >= MILD_ARRIVALS
+            && self.mild_unbroken_arrivals >= MILD_UNBROKEN_ARRIVALS
+            && now - self.clean_at < SWELLS_WITHIN
             || now < self.remembered_until
     }
 

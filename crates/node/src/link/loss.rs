@@ -67,6 +67,12 @@ impl Loss {
         self.is_noticeable && self.came_at - self.gap_at < FRESH_FOR
     }
 
+    /// Whether the last datagram that came followed the one before it.
+    #[inline]
+    pub fn is_unbroken(&self) -> bool {
+        self.run > 1
+    }
+
     #[inline]
     pub fn is_heavy(&self) -> bool {
         self.is_heavy || self.flaps()

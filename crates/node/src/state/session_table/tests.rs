@@ -1,12 +1,14 @@
+use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 
 use surefoot_game::fixed::{Rng, mix};
+use surefoot_wire::codec::Writer;
 use surefoot_wire::digest::StateDigest;
 
 use super::*;
 use crate::state::input_batch::{InputBatch, Step};
 use crate::state::packing::pack_state;
-use crate::state::thinning::{Thinner, restore};
+use crate::state::thinning::restore;
 
 const SLOTS: u16 = 300;
 
@@ -48,6 +50,10 @@ struct Pair {
     rng: Rng,
     /// All that has been sent.
     log: Vec<u8>,
+    /// The same without the digests of an earlier build's batches.
+    thinned: Vec<u8>,
+    /// The last of each slot in the batch.
+    digests: BTreeMap<u16, StateDigest>,
 }
 
 impl Pair {
@@ -59,6 +65,8 @@ impl Pair {
             follower,
             is_earlier_build: false,
             log: Vec::new(),
+            thinned: Vec::new(),
+            digests: BTreeMap::new(),
             rng,
         };
         (0..SLOTS).for_each(|slot| pair.enter(Slot(slot)));
@@ -66,11 +74,19 @@ impl Pair {
     }
 
     fn send(&mut self, entry: &Entry<Hasher>) {
-        let mut log = Vec::new();
-        if !self.batch.is_empty() {
+        let (mut log, digests) = (Vec::new(), std::mem::take(&mut self.digests));
+        if self.is_earlier_build && !self.batch.is_empty() {
+            let batch = self.batch.pack(&mut self.leader.last_inputs);
+            log.put_varint((batch.count as u64) << 2);
+            log.put(batch.runs());
+            self.thinned.extend(log.iter().chain(&[0]));
+            log.put_list(&Vec::from_iter(digests.into_values()), |log, it| log.put_u32(it.0));
+        } else if !self.batch.is_empty() {
             Entry::<Hasher>::Inputs(self.batch.pack(&mut self.leader.last_inputs)).write(&mut log);
+            self.thinned.extend(&log);
         }
         entry.write(&mut log);
+        entry.write(&mut self.thinned);
         self.log.extend(&log);
         let mut log = Reader::new(&log);
         while !log.is_empty() {
@@ -111,6 +127,7 @@ impl Pair {
             self.send(&Entry::Fillers(slot, NonZeroU8::MIN, step));
         } else {
             self.batch.push(slot, step);
+            self.digests.insert(slot.0, step.digest);
         }
     }
 
@@ -144,9 +161,14 @@ impl Pair {
         let mut heir = SessionTable::<Hasher>::read(&mut Reader::new(&snapshot), 1, None).unwrap();
         for slot in 0..SLOTS {
             let session = heir.get_mut(Slot(slot)).unwrap();
-            let mut state = session.state;
-            session.deferred().iter().for_each(|input| Hasher.step(&mut state, input));
-            assert!(session.is_leaders(&state), "slot {slot}");
+            let [mut before, mut state] = [session.state; 2];
+            for input in session.deferred() {
+                before = state;
+                Hasher.step(&mut state, input);
+            }
+            let digests = |states: [u64; 2]| states.map(|it| StateDigest::of(&it.to_ne_bytes()));
+            assert!(session.is_end_of_replay(digests([before, state])), "slot {slot}");
+            assert!(!session.is_end_of_replay(digests([before ^ 1, state ^ 1])), "slot {slot}");
             session.set_state(state);
         }
         assert!(self.leader.draft(&mut expected).is_empty());
@@ -201,15 +223,22 @@ fn a_batch_that_names_an_empty_slot_is_refused_whole() {
 }
 
 #[test]
-fn a_thinned_log_gives_the_same_replica_after_each_write_and_has_the_same_offsets() {
-    let (mut pair, mut thinner) = (Pair::new(3), Thinner::<Hasher>::new());
-    let (mut disk, mut written) = (Vec::new(), 0);
-    for _ in 0..60 {
+fn an_earlier_builds_thinned_log_gives_the_same_replica_and_has_the_same_offsets() {
+    let mut pair = Pair::new(3);
+    for _ in 0..30 {
+        pair.is_earlier_build = true;
         (0..20_000 >> pair.rng.between(0, 10)).for_each(|_| pair.do_anything());
         pair.record(&Entry::Clock(1));
-        thinner.write(&pair.log[std::mem::replace(&mut written, pair.log.len())..], &mut disk);
-        let (restored, exact_from) = restore::<Hasher>(&disk);
-        assert!(restored[exact_from..] == pair.log[exact_from..]);
+        // Each write's last step of a session kept its digest.
+        let (thinned, whole) = (pair.thinned.len(), pair.log.len());
+        (0..SLOTS).for_each(|slot| pair.step(Slot(slot), false));
+        pair.record(&Entry::Clock(1));
+        pair.thinned.splice(thinned.., pair.log[whole..].iter().copied());
+        pair.is_earlier_build = false;
+        (0..SLOTS / 2).for_each(|slot| pair.step(Slot(slot), false));
+        pair.record(&Entry::Clock(1));
+        let (restored, exact_from) = restore::<Hasher>(&pair.thinned);
+        assert!(exact_from <= whole && restored[exact_from..] == pair.log[exact_from..]);
         let mut entries = Reader::new(&restored);
         pair.follower = SessionTable::new();
         while let Some(entry) = Entry::read(&mut entries) {
@@ -217,7 +246,25 @@ fn a_thinned_log_gives_the_same_replica_after_each_write_and_has_the_same_offset
         }
         pair.assert_a_takeover_would_match();
     }
-    assert!(disk.len() < written * 3 / 4, "{} of {written} bytes", disk.len());
+    assert!(pair.thinned.len() < pair.log.len() * 3 / 4);
+}
+
+/// A replay that goes wrong in any step fails by both halves, and in the last step by one.
+#[test]
+fn a_follower_holds_a_half_of_each_of_the_last_two_digests() {
+    let mut pair = Pair::new(1);
+    let digests = [(); 3].map(|()| {
+        pair.step(Slot(1), false);
+        pair.record(&Entry::Clock(1));
+        pair.leader.get(Slot(1)).unwrap().digest
+    });
+    let [_, before, last] = digests;
+    let session = pair.follower.get_mut(Slot(1)).unwrap();
+    assert!(session.is_end_of_replay([before, last]));
+    for flipped in (0..16).map(|bit| move |it: StateDigest| StateDigest(it.0 ^ 1 << bit)) {
+        assert!(!session.is_end_of_replay([flipped(before), last]));
+        assert!(!session.is_end_of_replay([before, flipped(last)]));
+    }
 }
 
 #[test]
