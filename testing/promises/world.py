@@ -157,3 +157,23 @@ def world_forecasts(c: Cluster) -> None:
             revive()
             recovers(c, "T3", 10)
         pause(c, 3)
+
+
+@schedule(world=True, servers=4, followers=2)
+def world_unconfirmed(c: Cluster) -> None:
+    """One server alone reaches the store, so its players learn changes that cannot be confirmed. Then it dies, and the store loses them."""
+    for _ in range(3):
+        with excusing(c, "beyond", tail=5):
+            alone = one(c)
+            others = [it for it in c.ids if it != alone]
+            mends = [c.cut(others, [STORE]), c.cut([alone], others, only="tcp")]
+            c.copy_disk(STORE)
+            pause(c, 2, 5)
+            revive = c.kill(alone, disk="empty")
+            put_back_old_store(c)
+            for mend in mends:
+                mend()
+            pause(c, 4)
+            revive()
+            accept_old_store(c)
+        pause(c, 6)

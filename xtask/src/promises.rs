@@ -41,6 +41,10 @@ pub fn run(shell: &Shell, Args { flags }: &Args) -> Result<()> {
 
     let target =
         shell.current_dir().join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
+    // Its own workspace takes the versions of this one.
+    shell.copy_file("Cargo.lock", "testing/promises/small")?;
+    let small = "--manifest-path=testing/promises/small/Cargo.toml";
+    cmd!(shell, "cargo build --quiet --release {small} --target-dir {target}").quiet().run()?;
     let (programs, kept) = (target.join("release"), target.join("promises"));
     let runner = if passes(shell, "test $(id -u) = 0") { "env" } else { "sudo" };
     let path = format!("PATH={}:/usr/sbin:/sbin", env::var("PATH")?);

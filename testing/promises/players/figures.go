@@ -135,27 +135,51 @@ func (s *Story) maySee(id, time uint64) bool {
 	return !isLiving || !isHidden(s.id, visibility)
 }
 
+// listAge is the least that a list can have had when a view left. That is after the Watch that it names, and only a fault can hold it up on its way.
+func listAge(view *Event, time uint64) float64 {
+	return max(view.Began-float64(time)/100, map[bool]float64{false: elapsed(float64(time)/100, view.At) - 0.05}[during(view.At, view.At, "beyond")])
+}
+
 // judgeScene returns the time of each source's list.
 func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 	times, shown, distances := map[uint32]uint64{}, map[uint64]bool{}, []float64{}
-	s.hold("F1", e.Text == "" && len(e.Scene.Figures) <= mostInView, e, "it has %d figures", len(e.Scene.Figures))
-	for _, it := range e.Scene.Figures {
-		source, away := sourceOf(it.ID), distance(it.Position, e.Scene.From)
-		times[source], distances = cmp.Or(times[source], it.Time), append(distances, away)
-		s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
-		s.hold("F1", away <= viewReach+1 && s.maySee(it.ID, it.Time) && !shown[it.ID], e, "figure %d is hidden, doubled, or too far at %.0f mm", it.ID, away)
-		s.hold("F3", it.Time == times[source], e, "it has figures of two lists of source %d", source)
-		shown[it.ID] = true
+	slack := e.Scene.Slack
+	s.hold("F1", e.Text == "" && len(e.Scene.Figures)+len(e.Scene.Kept) <= mostInView, e, "it has %d figures", len(e.Scene.Figures)+len(e.Scene.Kept))
+	show := func(it Sight, how string) {
+		away := distance(it.Position, e.Scene.From)
+		s.hold("F1", away <= viewReach+1+slack && s.maySee(it.ID, it.Time) && !shown[it.ID], e, "figure %d is %s, though hidden, doubled, or too far at %.0f mm", it.ID, how, away)
+		shown[it.ID], distances = true, append(distances, away)
 	}
-	sure := float64(viewRange)
+	for _, it := range e.Scene.Figures {
+		source := sourceOf(it.ID)
+		times[source] = cmp.Or(times[source], it.Time)
+		s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
+		s.hold("F3", it.Time == times[source], e, "it has figures of two lists of source %d", source)
+		show(it, "sent")
+	}
+	// One that stays in view without a sighting is of the list that the others of its source show, or else of its last sighting's or a later one.
+	for _, it := range e.Scene.Kept {
+		s.hold("F3", it.Time <= cmp.Or(times[sourceOf(it.ID)], it.Time), e, "figure %d has been of a later list", it.ID)
+		if time, isKnown := times[sourceOf(it.ID)]; isKnown {
+			it, _ = figure(it.ID, time)
+			s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
+			show(it, "kept in view")
+		} else {
+			isAlive := slices.ContainsFunc(listsFrom(sourceOf(it.ID), it.Time), func(list *Event) bool {
+				return list.Text != "refused" && list.Began < e.At && it.ID%64 < list.Number && listAge(e, list.Tick) <= 2.5
+			})
+			s.hold("F3", isAlive, e, "figure %d stays in view, and its lists have ended", it.ID)
+			distances = append(distances, 0)
+		}
+	}
+	sure := viewRange - slack
 	if slices.Sort(distances); len(distances) >= quota {
-		sure = min(sure, distances[quota-1])
+		sure = min(sure, distances[quota-1]-2*slack)
 	}
 	for source, time := range times {
-		// A view leaves after the Watch that it names. Only a fault can hold it up on its way.
-		age := max(e.Began-float64(time)/100, map[bool]float64{false: elapsed(float64(time)/100, e.At) - 0.05}[during(e.At, e.At, "beyond")])
+		age := listAge(e, time)
 		s.hold("F3", age <= 2.5, e, "source %d's list is %.3f s old", source, age)
-		for i := 0; int(source) < len(listSizes) && i < listSizes[source]; i++ {
+		for i := 0; !e.Scene.IsPartial && int(source) < len(listSizes) && i < listSizes[source]; i++ {
 			it, _ := figure(uint64(source)*64+uint64(i), time)
 			s.hold("F4", shown[it.ID] || !s.maySee(it.ID, time) || distance(it.Position, e.Scene.From) > sure-1, e, "it lacks %v, which is among the nearest", it)
 		}
@@ -210,7 +234,7 @@ func (s *Story) judgeFigures() {
 		}
 		// Over 40 whom it may see are always playing.
 		for _, view := range s.of["view"] {
-			if view.Client == e.Client && e.Began+2 < view.At && view.At < e.At-0.5 && isCalmForViews(view.At-2, view.At) {
+			if view.Client == e.Client && view.Text == "" && e.Began+2 < view.At && view.At < e.At-0.5 && isCalmForViews(view.At-2, view.At) {
 				s.hold("F2", view.Number >= quota, view, "it has only %d players", view.Number)
 			}
 		}

@@ -52,7 +52,7 @@ func changeScene(change func(r *Record, e *Event, time uint64)) func(*Record) {
 	return func(r *Record) {
 		isOfHerd := func(it Sight) bool { return sourceOf(it.ID) == herd }
 		e := late(r, func(e *Event) bool {
-			return e.Kind == "figures" && len(e.Scene.Figures) < quota && e.Number>>16 > 20 && slices.ContainsFunc(e.Scene.Figures, isOfHerd)
+			return e.Kind == "figures" && e.Scene.Slack == 0 && len(e.Scene.Figures)+len(e.Scene.Kept) < quota && e.Number>>16 > 20 && slices.ContainsFunc(e.Scene.Figures, isOfHerd)
 		})
 		e.Scene.Figures = slices.DeleteFunc(e.Scene.Figures, func(it Sight) bool { return !isOfHerd(it) })
 		change(r, e, e.Scene.Figures[0].Time)
@@ -63,10 +63,13 @@ func changeScene(change func(r *Record, e *Event, time uint64)) func(*Record) {
 func showUnshown(fits func(isVisible, isInReach bool) bool) func(*Record) {
 	return func(r *Record) {
 		eachOf(r, "figures", func(e *Event) {
+			if len(e.Scene.Figures) == 0 || e.Scene.Slack > 0 {
+				return
+			}
 			first := e.Scene.Figures[0]
 			for i := range uint64(listSizes[sourceOf(first.ID)]) {
 				it, visibility := figure(first.ID&^63+i, first.Time)
-				if len(e.Scene.Figures) < quota-1 && fits(!isHidden(e.Session, visibility), distance(it.Position, e.Scene.From) <= viewReach) {
+				if len(e.Scene.Figures)+len(e.Scene.Kept) < quota-1 && fits(!isHidden(e.Session, visibility), distance(it.Position, e.Scene.From) <= viewReach) {
 					e.Scene.Figures = append(e.Scene.Figures, it)
 				}
 			}
@@ -82,6 +85,18 @@ func showHerd(e *Event, time uint64) {
 			e.Scene.Figures = append(e.Scene.Figures, it)
 		}
 	}
+}
+
+// changeViews alters every view of players, and names a steady player.
+func changeViews(change func(it *View, other uint64)) func(*Record) {
+	return func(r *Record) {
+		other := steadyState(r, anyState).Session
+		eachOf(r, "view", func(e *Event) { change(e.View, other) })
+	}
+}
+
+func without(all []uint64, one uint64) []uint64 {
+	return slices.DeleteFunc(all, func(it uint64) bool { return it == one })
 }
 
 func init() {
@@ -118,9 +133,12 @@ func init() {
 		"refused-figure": changeScene(func(r *Record, _ *Event, time uint64) {
 			late(r, func(e *Event) bool { return e.Kind == "list" && e.Client == herd && e.Tick == time }).Text = "refused"
 		}),
-		"hidden-figure":  showUnshown(func(isVisible, isInReach bool) bool { return !isVisible && isInReach }),
-		"distant-figure": showUnshown(func(isVisible, isInReach bool) bool { return isVisible && !isInReach }),
-		"crowded-out":    func(r *Record) { eachOf(r, "view", func(e *Event) { e.Number = quota - 1 }) },
+		"hidden-figure":      showUnshown(func(isVisible, isInReach bool) bool { return !isVisible && isInReach }),
+		"distant-figure":     showUnshown(func(isVisible, isInReach bool) bool { return isVisible && !isInReach }),
+		"crowded-out":        func(r *Record) { eachOf(r, "view", func(e *Event) { e.Number = quota - 1 }) },
+		"neighbour-left-out": changeViews(func(it *View, other uint64) { it.InView = without(it.InView, other) }),
+		"starved-neighbour":  changeViews(func(it *View, other uint64) { it.Sighted = without(it.Sighted, other) }),
+		"over-budget":        changeViews(func(it *View, _ uint64) { it.Bytes = 500 }),
 		"earlier-list": changeScene(func(r *Record, e *Event, time uint64) {
 			again := *e
 			again.Number++
