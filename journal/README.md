@@ -104,7 +104,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Signals, files and connections](decisions/hosts.md) | One copy of the plumbing for every program: renewals, PID 1, and idle connections | Current |
 | [Memory](decisions/memory.md) | Where a session's bytes go | Partly superseded by [smaller-log](decisions/smaller-log.md) and [shared-store](decisions/shared-store.md) |
 | [Fewer bytes](decisions/fewer-bytes.md), [digests](decisions/digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash | Partly superseded by [bytes-at-a-distance](decisions/bytes-at-a-distance.md) |
-| [Bytes at a distance](decisions/bytes-at-a-distance.md) | Replies that tell only the news, inputs that go four times, and a send rate | Current |
+| [Bytes at a distance](decisions/bytes-at-a-distance.md) | Replies that tell only the news, inputs that go four times, and a send rate | Partly superseded by [compact-packets](decisions/compact-packets.md) |
+| [Compact packets](decisions/compact-packets.md) | Inputs as differences, short tags on small replies, no echo, and half a digest for each step in the log | Current |
 | [Poor links](decisions/poor-links.md) | Six ways in which a lossy link lost inputs, and a check that blamed the throttle for a seventh | Current |
 | [Relays](decisions/relays.md) | Direct against relayed, by total cores | Current |
 | [Many machines](decisions/fleet.md) | What a fleet showed, and what is untested | Partly superseded by [fleet-command](decisions/fleet-command.md) |
