@@ -169,7 +169,10 @@ mod avx512 {
 
     use super::{Block, Blocks, KEYS, ones};
 
-    /// A block is one register. Hashing one that has not changed costs less than a wrong guess at that.
+    const MOST_HASHED_BLINDLY: u32 = 8;
+
+    /// A block is one register. Hashing one that has not changed costs less than a wrong guess at that,
+    /// unless there are many, as for a game with no footprint.
     #[arcane]
     pub fn change(
         _: X64V4xToken,
@@ -182,7 +185,15 @@ mod avx512 {
             let product = multiply(keyed, shift_down::<32>(keyed));
             xor(product, shift_down::<32>(product))
         };
-        for nth in ones(blocks.0.into()) {
+        let mut hashed = blocks.0;
+        if hashed.count_ones() > MOST_HASHED_BLINDLY && hashed.count_ones() as usize == after.len()
+        {
+            hashed = 0;
+            for (old, new) in before.iter().zip(after).rev() {
+                hashed = hashed << 1 | u32::from(differences(cast(*old), cast(*new)) != 0);
+            }
+        }
+        for nth in ones(hashed.into()) {
             let (old, new, keys): (Words, Words, Words) =
                 (cast(before[nth]), cast(after[nth]), cast(KEYS[nth % KEYS.len()]));
             changed |= u32::from(differences(old, new) != 0) << nth;
