@@ -51,13 +51,17 @@ impl<G: Game> Player<'_, G> {
         if is_traced(id, tick) && input.is_some() {
             self.cx.io.traced.add((id, self.stepper.slot), tick, self.stepper.log_end().0);
         }
-        self.note_step(blocks, input).map(|()| true)
+        self.note_step::<COPY>(blocks, input).map(|()| true)
     }
 
     /// Notes the step that the session has just made, which changed only `blocks`. It uses up
     /// `cx.before_step`. After an error, replies are whole.
     #[inline(always)]
-    fn note_step(&mut self, blocks: Blocks, input: Option<&G::Input>) -> Result<(), Box<Incident>> {
+    fn note_step<const COPY: bool>(
+        &mut self,
+        blocks: Blocks,
+        input: Option<&G::Input>,
+    ) -> Result<(), Box<Incident>> {
         let (cx, session, hot) = (&mut *self.cx, &*self.stepper.session, &mut self.local.hot);
         let (before, after) = (&mut cx.before_step.0, &session.state);
         input.inspect(|input| hot.dialect.note_step::<G>(session.tick, input));
