@@ -14,12 +14,14 @@ const LONGEST_NAP: Duration = Duration::from_micros(500);
 const NAPS_IN_LONGEST_PERIOD: u32 = 3;
 /// A shorter period would take most of a core for a few players, and nobody would feel the gain.
 const SHORTEST_PERIOD: Duration = Duration::from_micros(150);
-/// A period is this many times what a turn runs for, so haste never takes over 70% of a core.
-const RAN_WEIGHT: f32 = 1.4;
-/// Time in which the thread wanted a core counts for more, since others need that core too.
-const LOST_WEIGHT: f32 = 3.0;
+/// A period is this many times what a turn runs for, so haste never takes over 85% of a core.
+const RAN_WEIGHT: f32 = 1.12;
+/// A thread wakes within this on a core of its own, even in a virtual machine.
+const PROMPT_WAKING: Duration = Duration::from_micros(60);
+/// Any further time in which it wanted a core counts so many times more, since others need that core too.
+const HINDERED_WEIGHT: u32 = 5;
 /// Naps that are short beside the network's round trip gain little, and their datagrams lengthen it.
-const PERIODS_IN_ROUND_TRIP: u32 = 3;
+const PERIODS_IN_ROUND_TRIP: u32 = 2;
 /// Longer than the period of a CPU quota, so that its stops are remembered from one to the next.
 const MEMORY: Duration = Duration::from_millis(200);
 
@@ -37,12 +39,10 @@ pub struct Pacer {
 #[derive(Default)]
 struct Sums {
     turns: f32,
-    ran: f32,
-    /// The thread neither ran nor meant to sleep.
-    lost: f32,
-    napped: f32,
-    /// What the longest naps would have come to.
-    allowed: f32,
+    /// The periods that would have paid for them.
+    cost: f32,
+    /// By how much the naps fell short of the longest.
+    forgone: f32,
 }
 
 impl Pacer {
@@ -61,11 +61,14 @@ impl Pacer {
         let (began, cpu_before) = std::mem::replace(&mut self.turned, (now, cpu_time));
         let (lasted, ran) = (now - began, cpu_time.saturating_sub(cpu_before));
         let kept = 1.0 - lasted.div_duration_f32(MEMORY).min(0.5);
-        let Sums { turns, ran: all_ran, lost, napped, allowed } = &mut self.sums;
+        let lost = lasted.saturating_sub(ran + slept);
+        let hindered = lost.saturating_sub(PROMPT_WAKING);
+        let Sums { turns, cost, forgone } = &mut self.sums;
         *turns = kept * *turns + 1.0;
-        *all_ran = kept * *all_ran + ran.as_secs_f32();
-        *lost = kept * *lost + lasted.saturating_sub(ran + slept).as_secs_f32();
-        (*napped, *allowed) = (kept * *napped, kept * *allowed);
+        *cost = kept * *cost
+            + RAN_WEIGHT * ran.as_secs_f32()
+            + (lost + HINDERED_WEIGHT * hindered).as_secs_f32();
+        *forgone *= kept;
     }
 
     /// Gives it the usual round trip to those whom the loop sends to. [`Duration::MAX`] ends all haste.
@@ -77,21 +80,20 @@ impl Pacer {
     pub fn choose_nap(&mut self, took: Duration) -> Duration {
         let usual = self.fixed_nap.unwrap_or(LONGEST_NAP);
         let longest = usual.min((NAPS_IN_LONGEST_PERIOD * usual).saturating_sub(took));
-        let Sums { turns, ran, lost, napped, allowed } = &mut self.sums;
-        let affordable = (RAN_WEIGHT * *ran + LOST_WEIGHT * *lost) / turns.max(1.0);
-        let period = Duration::from_secs_f32(affordable).max(self.least_period);
+        let Sums { turns, cost, forgone } = &mut self.sums;
+        let period = Duration::from_secs_f32(*cost / turns.max(1.0)).max(self.least_period);
         let nap = match self.fixed_nap {
             Some(_) => longest,
             None => longest.min(period.saturating_sub(took)),
         };
-        (*napped, *allowed) = (*napped + nap.as_secs_f32(), *allowed + longest.as_secs_f32());
+        *forgone += (longest - nap).as_secs_f32();
         nap
     }
 
     /// The share of the latest passes that the longest naps would have spared.
     pub fn haste(&self) -> f32 {
-        let Sums { napped, allowed, .. } = self.sums;
-        if allowed > napped { 1.0 - napped / allowed } else { 0.0 }
+        let Sums { turns, forgone, .. } = self.sums;
+        (forgone / (turns.max(1.0) * LONGEST_NAP.as_secs_f32())).min(1.0)
     }
 }
 
@@ -132,18 +134,18 @@ mod tests {
 
     #[test]
     fn idle_time_is_spent_on_short_naps_and_some_is_always_left() {
-        for load in [0.0, 0.1, 0.3, 0.4] {
+        for load in [0.0, 0.1, 0.3, 0.6] {
             let (nap_us, share, haste) = Thread { load, ..QUIET }.settle();
-            assert!(nap_us < 120 && share < 0.65 && haste > 0.75, "{load}: {nap_us}, {share}");
+            assert!(nap_us < 120 && share < 0.86 && haste > 0.75, "{load}: {nap_us}, {share}");
         }
     }
 
     #[test]
     fn load_or_dear_passes_or_rivals_or_a_long_network_bring_the_longest_naps() {
         for thread in [
-            Thread { load: 0.7, ..QUIET },
-            Thread { fixed_us: 700, load: 0.4, ..QUIET },
-            Thread { lost_us: 150, ..QUIET },
+            Thread { load: 0.9, ..QUIET },
+            Thread { fixed_us: 900, load: 0.4, ..QUIET },
+            Thread { lost_us: 180, ..QUIET },
             Thread { round_trip_us: 2_500, ..QUIET },
         ] {
             let (nap_us, _, haste) = thread.settle();

@@ -75,7 +75,7 @@ impl<G: Game> Worker<G> {
     /// One that is nearly full has none, so that admission measures only what its players need.
     pub fn round_trip_if_at_ease(&self) -> Option<Duration> {
         let Context { vitals, io, env, .. } = &self.cx;
-        let has_room = vitals.load.sessions <= vitals.load.session_limit / 4 * 3;
+        let has_room = vitals.load.sessions <= vitals.load.session_limit / 3 * 2;
         (vitals.reactions.is_calm && has_room).then(|| io.links.least_round_trip(env.now, PAUSE))
     }
 
