@@ -11,7 +11,7 @@ use reqwest::blocking::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use surefoot_game::SessionId;
-use surefoot_server::api::TokenRequest;
+use surefoot_server::api::{TokenRequest, ViewGrant};
 use surefoot_server::{AdminClient, Secrets};
 use surefoot_wire::Secret;
 
@@ -354,4 +354,27 @@ fn a_player_whose_ticket_names_no_view_server_that_runs_is_told_of_one() {
         drop(running);
         play_until_each_sees(0);
     }
+}
+
+#[test]
+fn a_token_grants_one_player_more_neighbours_than_the_operator_does() {
+    let rig = brittle(2);
+    let admin = rig.admin(0);
+    let mut command = view_of(rig.program, &rig, 0, &rig.secrets.views[0]);
+    let _running = Running(command.args(["--nearest=2", "--threads=3"]).spawn().unwrap());
+    let mut crowd = Crowd::playing(&admin, 0..14);
+    let ask = |neighbours| {
+        let view_grant = Some(ViewGrant { neighbours, for_s: 600 });
+        admin.token(&TokenRequest { view_grant, ..TokenRequest::new(SessionId(0)) })
+    };
+    assert!(ask(1_001).unwrap_err().to_string().contains("1000 neighbours at most"));
+    let (now, token) = (crowd.now(), ask(1_000).unwrap().token.parse().unwrap());
+    crowd.members[0].player.set_token(now, token).unwrap();
+    let is_so = |crowd: &mut Crowd| {
+        crowd.play(1, |_| {});
+        let now = crowd.now();
+        let mut seen = crowd.members.iter_mut().map(|it| it.player.neighbours(now).count());
+        seen.next() == Some(13) && seen.all(|count| (2..=10).contains(&count))
+    };
+    assert!((0..40).any(|_| is_so(&mut crowd)));
 }
