@@ -41,6 +41,8 @@ Fiedler's accumulator adds each object's priority every frame, and sends the hig
 So there are three classes: the first 16, those who have waited 0.4 s, and the rest by their wait over the square of their place.
 The count to send comes from the mean size of a sighting, and a token bucket takes up the error. So a view needs one partial sort, and no sighting is coded twice.
 
+The independent check found views that fell to 12 of 32 figures while those kept teleporting: every spare handle was waiting for an ack. A stream that runs out of handles now starts again.
+
 A client that never acknowledges is charged like any other, and gets fewer sightings for its bytes.
 
 ## Priorities
@@ -78,6 +80,10 @@ One thread, with 2,500 of 20,000 players as its clients, and without the kernel:
 
 Two thirds of the coder's time had been one load. About 45% of what is left is choosing who is in view, so a thread whose rounds take over 30 ms chooses five times a second and not ten.
 
+With 20,000 players on real processes, a view took 17 µs with the kernel's part, and the eight threads were 73% busy. Yet clients had only 17.4 to 18.4 views a second, in three runs.
+One cause can be read from the code: a round that began late counted the next from its own start, and so let a snapshot pass. That is mended, but not measured again.
+The load generator's 17 cores were also full, which makes the 86 to 95% of inputs on time say little. Its judge takes longer over a view than the view server does.
+
 Threads divide the clients by ID, and send by one socket. With `SO_REUSEPORT`, a client with several ports would have had a budget at each.
 
 ## Grants
@@ -100,3 +106,7 @@ Nothing of it is built. An offer goes from a view server to a player's owner, an
 - **Coding offers.** `Baseline` and `Codes` know nothing of views. The owner can code an offer against the last that the client has named, and the log against the last entry.
 - **Drawing.** Bodies that touch are among the first 16, which are in every view. `Neighbours` keeps each one's sightings, so it can blend from them to the step's guess.
 - **Riding.** A mount must be in view whenever its rider is. `priority` cannot say that of a third player, so the chooser will have to add it. The outfit suits the mount's ID and the seat, which seldom change.
+
+## Fuzzing
+
+The target `views` has a new move, which hands any bits at all to a roster. libFuzzer ran 155,000 scripts in ten minutes, with overflow checks, and found nothing. That is a short run.

@@ -146,7 +146,7 @@ impl Stream {
     pub fn handle_ack(&mut self, ack: Ack, entropy: &mut Entropy) {
         if ack.stream != self.id {
             if self.taken.newest > 0 {
-                self.start_again(entropy);
+                self.start_again(new_id(entropy));
             }
             return;
         }
@@ -162,9 +162,9 @@ impl Stream {
         self.offset.wrapping_add(self.number as u16)
     }
 
-    /// The client has dropped what it held. It gets no fresh allowance, and no new choice.
-    fn start_again(&mut self, entropy: &mut Entropy) {
-        (self.id, self.number, self.taken) = (new_id(entropy), 0, Taken::default());
+    /// Becomes a stream of which the client holds nothing. It gets no fresh allowance, and no new choice.
+    fn start_again(&mut self, id: u32) {
+        (self.id, self.number, self.taken) = (id, 0, Taken::default());
         self.sighting_bits = WHOLE_BITS;
         for handle in &mut self.handles {
             match handle {
@@ -237,7 +237,17 @@ impl Stream {
         }
         // After a teleport, everybody needs a handle while those of the last place are not yet free.
         let (most, mut lowest_free) = ((2 * with_slack(nearest)).min(MAX_HANDLES), 0);
-        for (it, place) in chooser.choose(sight, nearest, shown, &mut self.memory).iter().zip(0..) {
+        let chosen = chooser.choose(sight, nearest, shown, &mut self.memory);
+        let newcomers = chosen.iter().filter(|it| it.handle.is_none()).count();
+        let count = |is_so: fn(&&Handle) -> bool| self.handles.iter().filter(is_so).count();
+        if count(|it| !matches!(it, Handle::Free)) + newcomers > most
+            && count(|it| matches!(it, Handle::Gone { .. })) > 0
+        {
+            // Neighbours change faster than the client acknowledges. In a new stream, nobody has gone.
+            self.start_again(self.id.wrapping_add(1).max(1));
+            self.number = 1;
+        }
+        for (it, place) in chosen.iter().zip(0..) {
             let &Chosen { member, is_favoured, handle } = it;
             if let Some(Handle::Held(held)) = handle.map(|it| &mut self.handles[usize::from(it)]) {
                 (held.member, held.place, held.is_favoured) = (member, place, is_favoured);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_client::NeighbourEvent::Went;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{SessionId, Tick};
 use surefoot_view::{Count, Settings};
 use surefoot_wire::Secret;
@@ -156,4 +157,16 @@ fn a_neighbour_in_slowed_time_is_drawn_at_its_own_pace_without_stops() {
             assert!((0.7 * pace..1.3 * pace).contains(&step), "{step} at {percent}%");
         }
     }
+}
+
+#[test]
+fn a_view_stays_full_while_its_neighbours_change_faster_than_it_is_acknowledged() {
+    let (mut rig, mut rng) = (Rig::new(1, scattered(300, 60_000)), Rng::new(3));
+    rig.servers = vec![Server::with(0, |it| it.bytes_per_s = 24_000)];
+    rig.run(500, |rig| {
+        let along = rig.players.iter_mut().flat_map(|(it, _)| &mut it.position_mm);
+        along.for_each(|mm| *mm = rng.between(0, 60_000));
+    });
+    let sizes = Vec::from_iter(rig.views.iter().map(|(_, it)| it.sessions().count()));
+    assert!(sizes.len() > 45 && sizes.iter().all(|it| (32..=40).contains(it)), "{sizes:?}");
 }
