@@ -45,6 +45,7 @@ pub struct Keys {
     pub workers: u8,
     pub shards: u16,
     pub mtu: u16,
+    pub bundle_wait_us: u16,
     pub path: Way,
     pub replies: Replies,
     pub admit: Option<String>,
@@ -103,6 +104,7 @@ impl Default for Keys {
             workers: 1,
             shards: surefoot_server::config::default_shards(1),
             mtu: 1_500,
+            bundle_wait_us: Shape::default().wait_us,
             path: Way::Bundled,
             replies: Replies::Delta,
             admit: None,
@@ -179,7 +181,7 @@ impl Run {
     /// The players' path, from one generator's machine.
     pub fn route(&self) -> Route {
         let (keys, shape) = (&self.keys, Shape::for_mtu(self.keys.mtu));
-        let mut bundle_wait_us = shape.wait_us;
+        let mut bundle_wait_us = keys.bundle_wait_us;
         throttle::fix_pace(&self.scenario, &mut bundle_wait_us, throttle::BUNDLE_WAIT_US);
         Route {
             relays: if keys.path == Way::Relayed { keys.relays } else { 0 },
