@@ -136,6 +136,7 @@ fn an_heir_with_time_to_spare_replays_without_a_rest() {
 fn opening_ms(busy_percent: u32) -> usize {
     let settings = Settings { admit: Admit::Everyone, ..Settings::default() };
     let mut cluster: Cluster = Cluster::found(map::Cluster { shards: 12, ..record() }, 1, settings);
+    cluster.servers.iter_mut().for_each(|it| it.pass.previous_took = PASS * busy_percent / 100);
     cluster.players.extend((2..u8::MAX).map(|number| Player::new(cluster.now, number)));
     cluster.run_until(|it| it.players.iter().all(|it| it.client.round_trip().is_some()));
     let gap = Duration::from_millis(1);
