@@ -5,6 +5,40 @@
 Bytes limit a fleet before its servers' cores do, and are most of a studio's bill. Counted inside servers of `5205a21d`, an input of Skyreach moved 87 bytes at a round trip of zero and 109 at 100 ms with 1% loss, beside 8 of bundles' framing.
 The input holds 2.5 bytes of information, and its reply 3.4. The aim was 0.65 of those totals, with 16-byte tags on Inputs, replies that carry the state, and no step unchecked.
 
+## Results
+
+**The aim is met at 100 ms, and missed at a round trip of zero.** Each row is one minute of 1,500 bundled players on three servers of one worker, logins included, with `--set gather_us=500 --bundle-wait-us 1000`, which is the old pace of passes.
+Old and new ran side by side on four busy cores, once each, and the new one was a dev build. So many replies were late, most of all at 100 ms, which makes entries longer and leaves the new build slightly fewer packets than inputs.
+Three shards give entries as long as a full server's.
+
+| Bytes for an input, without bundles' framing | Up | Down | Followers | All | Against `5205a21d` | Disks |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zero, three shards: `5205a21d` | 29.2 | 32.6 | 22.5 | 84.3 | | 24.2 |
+| Now | 23.6 | 15.5 | 17.8 | 56.9 | **0.675** | 27.4 |
+| 100 ms and 1% loss, three shards: `5205a21d` | 45.6 | 32.3 | 20.6 | 98.5 | | 26.0 |
+| Now | 30.8 | 16.1 | 16.7 | 63.6 | **0.646** | 26.8 |
+| Zero, 256 shards: `5205a21d` | 29.2 | 32.6 | 36.8 | 98.6 | | 30.1 |
+| Now | 24.2 | 15.7 | 30.1 | 70.0 | **0.71** | 33.0 |
+| 100 ms and 1% loss, 256 shards: `5205a21d` | 44.9 | 31.7 | 27.3 | 103.9 | | 27.2 |
+| Now | 30.2 | 15.9 | 21.7 | 67.8 | **0.65** | 28.5 |
+
+| By part, at a round trip of zero | `5205a21d` | Now |
+| --- | --- | --- |
+| Up: tag, header, input | 16 + 7 + 6 | 16 + 5 + 3 |
+| Down: tag, header, digest, code | 16 + 4 + 4 + 8.3 | 8 + 2 + 0.25 + 5.0 |
+| Followers: inputs in an entry | 7.0 | 2.7, and 70 |
+| Inputs and slots | 7.9 | 9.5, and 7.6 |
+| Digests | 8.0 | 4.0, and 3.9 |
+| States | 3.3 | 3.4 |
+| Entries' heads, and other entries | 0.65 | 2.1, and 0.5 |
+| Appends and acks | 3.9 | 8.8, and 0.4 |
+| Datagrams' headers and tags, and gossip | 1.5 | 2.3, and 1.9 |
+
+The old column and the followers' parts were counted inside servers. The players' new parts follow from the formats and the codes' measured mean. Bundles still add about 4 bytes each way.
+What stands in the way is the Input's tag, which is 28% of what is left, and the 4 bytes of digests: with 8 bits a step the first row would be 0.65.
+
+Poor links lose as many inputs as before. In `home-networks`, with 300 players, the old build lost 10,993 and 15,724 of 1.15 million with the seeds 100 and 102, and the new one 10,918 and 15,737. In `lossy` the old lost 0, 0 and 4, and the new none.
+
 ## Inputs as differences
 
 | Option | Bytes for one input of Skyreach | |
