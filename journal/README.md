@@ -72,6 +72,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [75,000 on one machine](decisions/seventy-five-thousand.md) | What made bystanders late at a kill, in the generator too | Current |
 | [Planning the million](decisions/million-plan.md) | The question that only a fleet can answer, the smallest fleets, and their rehearsals | Current |
 | [What a shard costs a pass](decisions/cost-of-a-shard.md) | Why a real worker cost more than its replay, batches by shard, shared buffers, and the ceilings of what was not built | Current |
+| [Open, step, answer](decisions/three-stages.md) | An input's path in stages, what each trim gave, where a real server's time goes, and why twice the floor is missed | Current |
 | [One straight path for an input](decisions/straight-path.md) | A replay bench, four packets to a register, fewer cache misses, and what is left above the floor | Current |
 | [Followers that leave inputs packed](decisions/packed-backlog.md) | Tallies in place of decoding, and logged states that let older inputs be dropped unread | Current |
 | [A journal that writes less](decisions/thinned-journal.md) | Leaving out the digests that no recovery can need | Current |
