@@ -41,8 +41,11 @@ Since lean players stay lean, inputs were dropped only in two runs on a host tha
 | 5,500; one | That, the digests and the lean players | 290 |
 | 8,333; two. Each heir gets 4,167, as at full size | `588d2170` | 628, 618, 608 |
 | | All four changes, with shards paced by the heir's busy time | 551, 529, 356 |
+| The same, while other work took 12 to 25% of these cores | `588d2170` | 624, 787, 857 |
+| | **All four, with shards paced by the heir's own players** | 481, 430, 534 |
 
-That busy time included the replay, so an idle heir paced its shards for nobody's sake. It now goes by its own players' load.
+That busy time included the replay, so an idle heir paced its shards for nobody's sake. It now goes by its own players' load. The last two pairs of rows ran in turn, and dropped no input.
+While other work took 15 to 44% of the cores, most runs were late before their kills. The new build then paused for 454 to 1,997 ms in six runs, and the old one for 614 to 2,762 in three.
 
 On 32 cores of family 25, these were single runs of `capacity.toml`. All had the digests and the lean players.
 
