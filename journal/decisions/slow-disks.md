@@ -25,3 +25,8 @@ Once one op of a shard is left out, all are until its next checkpoint is written
 In the test, a disk gets a third of the writes that it needs. After each write, a copy of its files is opened, and must have every shard as it was at the last synced batch or later.
 If a disk has the share `s` of the speed that it needs, the backlog should settle at `1 - s` of the time between checkpoints. That is reckoned, and not measured on real servers. A disk that stops altogether still fails at the bound, and so does a very slow one of a worker that writes over 10 MB a second.
 A loss of power at every replica costs more while disks are behind: up to that backlog, and the age of one checkpoint.
+
+## A stop
+
+A tester, a model, stopped three servers whose disks were 32 MB behind. Each waited 8 s for its backlog and gave up unsealed, so every shard needed `accept-loss`. The seal came before the last checkpoints, so that a full disk could still take it, and nothing replaced the log.
+Now a worker whose disk is 2 s behind, and not full, makes its checkpoints first. Once a seal is queued, the journal leaves out whatever it can, however short the backlog.

@@ -36,11 +36,13 @@ impl Backlog {
         self.drafts.pop_front()
     }
 
-    /// Must be given each batch in turn. It begins to leave a shard's ops out only if `is_far_behind`.
+    /// Must be given each batch in turn. It begins to leave a shard's ops out only if `is_far_behind`,
+    /// or if a seal is waiting.
     pub fn thin(&mut self, batch: &mut Batch, is_far_behind: bool) {
+        let is_hurried = is_far_behind || self.is_sealed;
         batch.ops.retain(|op| {
             let (Op::Checkpoint { shard, .. } | Op::Append { shard, .. }) = op else { return true };
-            if is_far_behind && self.checkpoints.get(shard) > Some(&batch.number) {
+            if is_hurried && self.checkpoints.get(shard) > Some(&batch.number) {
                 self.gaps.entry(*shard).or_insert(batch.number);
             } else if matches!(op, Op::Checkpoint { .. }) {
                 self.gaps.remove(shard);

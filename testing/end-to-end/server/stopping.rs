@@ -8,9 +8,10 @@ use std::time::Duration;
 use rustix::process::Signal;
 use surefoot_game::SessionId;
 use surefoot_node::map::WorkerId;
-use surefoot_node::status::{ShardHealth, StoreHealth};
+use surefoot_node::status::{ShardHealth, ShardStatus, StoreHealth};
 
 use crate::api::teleport;
+use crate::etcd_cluster::EtcdCluster;
 use crate::player::Player;
 use crate::rig::{Rig, run, surefoot};
 use crate::store::{
@@ -130,6 +131,29 @@ fn a_server_leaves_only_if_it_was_drained_and_is_not_waited_for_until_it_returns
     wait_until("they go on by themselves", || is_protected(&rig) && left(&rig) == [4, 5]);
     Player::playing(&rig.admin(3), SessionId(1));
     rig.cli(&["retire", "5"]).unwrap();
+}
+
+/// The freeze is meant to come once it has handed its shards over, and while it still follows others.
+#[test]
+fn a_server_that_stops_waits_out_a_short_absence_of_the_coordinator_and_leaves() {
+    let (mut rig, etcd) = (Rig::new(5), EtcdCluster::start(1));
+    rig.configs.iter_mut().for_each(|config| config.coordinator = etcd.config(0));
+    rig.start_all();
+    let _crowd = crowd(&rig);
+    let status = |rig: &Rig| rig.admin(0).status().unwrap();
+    for _ in 0..3 {
+        rig.signal(4, Signal::TERM);
+        let leads = |it: &ShardStatus| it.leader.is_none_or(|it| it.server.0 == 4);
+        while status(&rig).shards.iter().any(leads) {}
+        etcd.signal(0, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(1_500));
+        etcd.signal(0, Signal::CONT);
+        assert!(rig.wait(4).success());
+        wait_until("it has left", || status(&rig).servers[4].member.departures.has_left);
+        rig.start(4);
+        wait_until("it leads again", || status(&rig).shards.iter().any(leads));
+        wait_until("all is protected", || status(&rig).is_protected());
+    }
 }
 
 #[test]

@@ -189,6 +189,8 @@ fn serve_until_stopped(
             shutdown::retire(hub, is_drained).await?;
         } else if is_drained {
             shutdown::leave(hub).await;
+        } else {
+            tracing::warn!("it was not drained, so the others count it as down until it returns");
         }
         anyhow::Ok(())
     });

@@ -18,6 +18,9 @@ const POLL: Duration = Duration::from_millis(20);
 /// How long to wait once nothing more can be expected: in a small cluster, there is nobody to
 /// replace us as a follower, and in one that is stopping, nobody to take over at all.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long it waits instead if another server could follow in its place. That needs the coordinator,
+/// which may be electing a leader, and a server that stops undrained still counts in every quorum.
+const GRACE_IF_REPLACEABLE: Duration = Duration::from_secs(8);
 const LONGEST_DRAIN: Duration = Duration::from_secs(20);
 /// The save also has whatever the drain has left over.
 const LONGEST_SAVE: Duration = Duration::from_secs(4);
@@ -157,15 +160,20 @@ async fn drained(hub: &Hub) -> &'static str {
         }
         // One that lacks the coordinator counts: our players are better off if we wait for that.
         let is_fit = |it: &ServerStatus| it.loads.iter().any(|it| it.as_leader() >= Rank::Blind);
-        let has_successors =
-            status.servers.iter().any(|it| it.member.id != hub.me.id && is_fit(it));
+        let others = status.servers.iter().filter(|it| it.member.id != hub.me.id);
+        let successors = others.filter(|it| is_fit(it)).count();
         let leads_nothing = reports.iter().all(|report| report.leads_nothing);
         let followers = status.shards.iter().flat_map(|shard| &shard.followers);
         let before = followed;
         followed = followers.filter(|follower| follower.server == hub.me.id).count();
-        if followed < before || (has_successors && !leads_nothing) {
+        let is_replaceable = status.shards.iter().any(|shard| {
+            shard.followers.iter().any(|it| it.server == hub.me.id)
+                && successors > shard.followers.len()
+        });
+        let grace = if is_replaceable { GRACE_IF_REPLACEABLE } else { GRACE };
+        if followed < before || (successors > 0 && !leads_nothing) {
             progressed_at = Instant::now();
-        } else if progressed_at.elapsed() > GRACE {
+        } else if progressed_at.elapsed() > grace {
             return if leads_nothing { "it owns nothing" } else { "no server can take its shards" };
         }
     }
