@@ -89,7 +89,7 @@ impl OnTimeLimit {
         let most = TIMES_THE_USUAL * view.usual_lateness().share();
         self.is_late_alone = self.lasting(JUDGED, |it| it.all) > most + MARGIN;
         self.late_since = self.is_late_alone.then(|| self.late_since.unwrap_or(now));
-        if load.is_over_on_time_limit() && load.sessions > 0 {
+        if load.is_over_on_time_limit() && load.sessions > 0 && !load.lacks_room {
             self.judged_from = now + SETTLES_WITHIN;
         }
         let most = most + if load.sessions > 0 { MARGIN } else { CLEAR_MARGIN };
@@ -115,7 +115,7 @@ impl OnTimeLimit {
     fn wanted(&self, now: Time, most: f32, load: &Load, view: &ClusterView) -> Option<u32> {
         let fresh = (now - self.judged_from).div_duration_f32(INTERVAL) as usize;
         let (all, held_up) =
-            (self.lasting(fresh, |it| it.all), self.lasting(JUDGED, |it| it.held_up));
+            (self.lasting(fresh, |it| it.all), self.lasting(fresh, |it| it.held_up));
         if held_up > most && (self.limit.is_some() || BACKLOG_FACTOR * held_up >= all) {
             return Some(0);
         }
@@ -179,13 +179,14 @@ impl OnTimeLimit {
 }
 
 /// How many sessions would make it as busy as the others, or comfortably so. Its fixed costs count
-/// as its sessions', so this errs low, and rises as they come. Without any, they may cost it double.
+/// as its sessions', so this errs low, and rises as they come. Without any, it takes them to cost
+/// double, or more if it is busy for one that only follows.
 fn affordable(load: &Load, view: &ClusterView) -> u32 {
     let others = || view.fit_elsewhere().map(|(_, it)| u32::from(it.busy_percent));
     let usual = (others().sum::<u32>() / others().count().max(1) as u32).max(1);
     let (wanted, busy) = (usual.max(COMFORTABLE_PERCENT), u32::from(load.busy_percent));
     match load.sessions {
-        0 => (view.mean_sessions() + 1) * wanted.saturating_sub(busy) / (2 * usual),
+        0 => (view.mean_sessions() + 1) * wanted.saturating_sub(busy) / (2 * usual).max(4 * busy),
         sessions => sessions * wanted / busy.max(1),
     }
 }
