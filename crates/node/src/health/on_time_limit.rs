@@ -59,6 +59,8 @@ pub(crate) struct OnTimeLimit {
     /// What came before this was the lateness of players who have left.
     judged_from: Time,
     late_since: Option<Time>,
+    /// When it last had no limit, or could afford its players.
+    comfortable_at: Time,
     raised_at: Option<Time>,
     relapses: u32,
     held_until: Time,
@@ -100,13 +102,24 @@ impl OnTimeLimit {
             Some(0) if !is_short_of_network => view.is_half_calm(),
             _ => view.is_calm(),
         };
+        // A machine that has been late would be so again at the next burst, if it were left nearly full.
+        let affordable = affordable(load, view);
+        if self.limit.is_none()
+            || now < self.judged_from
+            || affordable >= load.sessions - load.sessions / 16
+        {
+            self.comfortable_at = now;
+        }
         self.is_held_back = self.is_late_alone && !others_have_room;
         match wanted {
             // The others may need what room this worker has.
             _ if !view.is_half_calm() => _ = self.limit.take_if(|_| !is_late_now),
             Some(limit) if others_have_room => self.lower(now, limit, view),
             Some(_) => {}
-            None => self.raise(now, load, view),
+            None if now - self.comfortable_at > BURST_ENDS_WITHIN => {
+                self.limit = self.limit.min(Some(affordable.max(1)));
+            }
+            None => self.raise(now, affordable, view),
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
     }
@@ -129,11 +142,10 @@ impl OnTimeLimit {
         })
     }
 
-    fn raise(&mut self, now: Time, load: &Load, view: &ClusterView) {
+    fn raise(&mut self, now: Time, affordable: u32, view: &ClusterView) {
         let Some(limit) = self.limit.filter(|_| now >= self.held_until) else { return };
         let is_awaited = view.alive().any(|(peer, it)| it.lacks_room && peer != view.me());
         let proof = if limit > 0 || is_awaited { SHORT_PROOF } else { PROOF };
-        let affordable = affordable(load, view);
         if self.mean(proof) <= view.usual_lateness().share() + RECOVERED_MARGIN
             && affordable > limit
         {
@@ -250,9 +262,11 @@ mod tests {
     #[test]
     fn a_worker_that_is_behind_keeps_the_half_that_it_can_serve_until_it_has_time_for_more() {
         let mut rig = Rig::new();
-        rig.1.busy_percent = 70;
+        rig.1.busy_percent = 66;
         assert_eq!(rig.run(20, 0.0, |_| BEHIND), Some(50));
         assert_eq!(rig.run(600, 0.0, |_| WELL), Some(50));
+        rig.1.busy_percent = 81;
+        assert_eq!(rig.run(31, 0.0, |_| WELL), Some(40));
         rig.1.busy_percent = 25;
         assert_eq!(rig.run(1, 0.0, |_| WELL), None);
         assert_eq!(Rig::new().run(90, 0.0, |_| BEHIND), Some(0));
