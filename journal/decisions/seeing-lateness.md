@@ -47,7 +47,7 @@ The lab's figure includes its own generator, which in the first run made 0.1% la
 
 ## Not built
 
-Relays see the whole path to a server, and could tell it of a link that only players use. That needs a field in bundles. Nothing acts on the share yet.
+Relays see the whole path to a server, and could tell it of a link that only players use. [Placement](bad-machines.md) has since been given that, and acts on it. The share that operators see still leaves it out.
 
 ## A failover's pause
 
