@@ -58,7 +58,7 @@ It got shards only while it was calm, and on shared cores nobody is. One that ha
 
 ## Admission
 
-**A dip during a ramp.** A link that filled while players joined was taken for the network's limit. The level was then held for 30 s at a time, and the limit was kept for five minutes unless the load reached it again. `--onset dip` failed in 12 of 12 seeds, and now passes in 12 of 12.
+**A dip during a ramp.** A link that filled while players joined was taken for the network's limit. The level was then held for 30 s at a time, and the limit was kept for five minutes unless the load reached it again. `--onset dip` failed in 8 of 8 seeds behind a queue, and now passes in the 4 that the tests run.
 
 | Change | Why |
 | --- | --- |
@@ -66,7 +66,8 @@ It got shards only while it was calm, and on shared cores nobody is. One that ha
 | Tries come every 7 s for the first minute, and end at 2 ms of queue | A dip's end is found only by a try |
 | A limit that was met once is dropped when the link is clear | Only one that is met again is kept for five minutes |
 
-It has a price on a link that really is full. The first players were 98.9 to 99.9% on time behind a queue, where they had been 100%, in eight seeds each. Behind a policer they were 99.3 to 100% either way. Real links were not tried.
+It has a price on a link that really is full. The first players were 98.9 to 99.9% on time behind a queue, where they had been 100%, in eight seeds each. Real links were not tried.
+**Behind a policer the dip is not mended.** With the same rules, a dropped limit let in twice the capacity before the policer's burst was spent, and the first players were 94.9% on time. So a policer's limit keeps the old rules.
 
 **The fleet's 13,445 refusals.** That run did not record their causes, so this is a reading. Five servers stopped admitting abruptly, all workers at once, for about five seconds, and they were not the latest servers. One passing queue during the ramp does just that: 3 s at level 6, and 2 s to come down.
 The other candidate is a slow server's own limit. It is overruled if the fleet has room, but that needed two thirds of the workers calm, and none ejected for a second. It now needs half, and ejections do not count. The work of logins [still lowers the limit](../bugs/storm-lowers-limit.md).

@@ -31,6 +31,11 @@ fn admission_keeps_a_crowd_from_making_the_first_players_late_on_a_full_link() {
 }
 
 #[test]
+fn a_queue_that_passes_while_a_crowd_joins_does_not_keep_logins_closed() {
+    check_overload(Onset::Dip, Bottleneck::Queue, 2);
+}
+
+#[test]
 fn no_shard_moves_for_a_trouble_that_every_server_has() {
     for trouble in <Trouble as clap::ValueEnum>::value_variants() {
         check(

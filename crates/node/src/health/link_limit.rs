@@ -111,7 +111,7 @@ impl LinkLimit {
         if has_filled {
             self.hold = match self.failed_tries {
                 0 => FIRST_HOLD,
-                1..=QUICK_TRIES => LATER_HOLD,
+                1..=QUICK_TRIES if !is_overrun => LATER_HOLD,
                 _ => LAST_HOLD,
             };
             self.failed_tries += 1;
@@ -128,9 +128,12 @@ impl LinkLimit {
         let last = self.filled.replace((load.per_shard, now));
         let last = last.filter(|(_, at)| now - *at < REFILLS_WITHIN).map_or(f64::MAX, |it| it.0);
         let has_grown = load.per_shard > GROWTH * self.earlier[1].min(last);
-        let is_relapse = self.clear_for > 0 && now < self.suspected_until;
+        let is_relapse = self.clear_for > 0 && now < self.suspected_until
+            || has_grown && now < self.dropped_until;
         if self.known.is_some() || is_relapse || has_grown && is_overrun {
-            self.is_confirmed = self.known.map_or(now < self.dropped_until, |_| self.is_confirmed);
+            // A policer's burst hides its limit until twice too many are in, so that is not tried twice.
+            self.is_confirmed =
+                is_overrun || self.known.map_or(now < self.dropped_until, |_| self.is_confirmed);
             let sessions = load.per_worker.min(self.sessions().unwrap_or(u32::MAX));
             self.known = Some((sessions, now + LINK_LIMIT_MEMORY));
         } else if has_grown {
