@@ -103,6 +103,10 @@ Disks used to drop the digests that a write's later steps made needless. That to
 
 An append and an ack each lost a byte. That moved a seed of one test into a known false alarm, in which heavy noise passes for a limit. The alarm now also needs three datagrams that followed no loss: 1 seed of 400 raised it before, and none does.
 
+## Fuzzing
+
+In 130 s each, the new target `compact` made 4.9 million runs, `players` 5,500 and `peers` 7,200, and found nothing. `client` found that its own assertion forbade what the client documents: a new connection to an emptied cluster goes back, and tells the game. It now allows just that.
+
 ## Not built
 
 | Idea | Would save | Why not |

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use surefoot_client::{Client, MAX_UNCONFIRMED};
+use surefoot_client::{Client, Event, MAX_UNCONFIRMED};
 use surefoot_game::{SessionId, Tick, Time};
 use surefoot_wire::join::Request;
 use surefoot_wire::{EncryptedToken, Key, Kind, MAX_PACKET_BYTES, Token};
@@ -79,13 +79,13 @@ fn token(relayed: bool) -> Token {
     }
 }
 
-/// Packets of every kind. The client's ticks never fall, and it never sends without end.
+/// Packets of every kind. The client's ticks never fall within a connection, nor untold, and it never sends without end.
 pub fn client(bytes: &[u8]) {
     let Some((relayed, bytes)) = bytes.split_first() else { return };
     let token = token(relayed % 2 == 1);
     let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
-    let mut played = Vec::new();
+    let (mut played, mut awaits_first_state) = (Vec::new(), false);
     for (next, from) in crate::script::<(Move, u8)>(bytes, 64) {
         drain(&mut client, now, &mut attempt);
         let key = client.uplink().map_or(TOKEN_KEY, |uplink| uplink.key);
@@ -135,7 +135,15 @@ pub fn client(bytes: &[u8]) {
             Move::Leave => client.leave(),
         }
         for mut packet in perhaps_in_parts(&key, packet, from) {
-            let _ = client.handle_datagram(now, endpoint(from), &mut packet, |_| {});
+            let _ = client.handle_datagram(now, endpoint(from), &mut packet, |event| match event {
+                Event::Joined => awaits_first_state = true,
+                Event::Confirmed { .. } => awaits_first_state = false,
+                // The cluster has been replaced by an empty one, and the game has been told.
+                Event::ProgressLost { resumed, .. } if awaits_first_state && resumed < ticks[0] => {
+                    (ticks, played) = ([resumed; 2], Vec::new());
+                }
+                _ => {}
+            });
         }
         let _ = (client.status(now), client.drawn_position_mm(now), client.endpoint());
         if let (Some((confirmed, _)), Some((predicted, _))) =
