@@ -140,22 +140,45 @@ func listAge(view *Event, time uint64) float64 {
 	return max(view.Began-float64(time)/100, map[bool]float64{false: elapsed(float64(time)/100, view.At) - 0.05}[during(view.At, view.At, "beyond")])
 }
 
+// Ranking is what a watcher's unbroken series of views has shown of the view server's last ranking.
+type Ranking struct {
+	last    *View
+	nearest []uint64 // Of the latest view that was right as it stood.
+	since   int      // The views after that one, or after a gap.
+}
+
+// judgeRanking: a view is right as it stands, or else has all of a recent one's nearest who may still be sent.
+func (s *Story) judgeRanking(e *Event, it *Ranking, nearest, wrong []uint64, isMissing func(id uint64) bool) {
+	if it.last == nil || it.last.Stream != e.View.Stream || it.last.Number+1 != e.View.Number || e.Scene.IsPartial {
+		*it = Ranking{}
+	}
+	if it.last, it.since = e.View, it.since+1; len(wrong) == 0 {
+		it.nearest, it.since = nearest, 0
+	}
+	s.hold("F4", it.since <= viewsPerRanking, e, "for %d views it has not been ranked afresh: it lacks or keeps %v", it.since, wrong)
+	for _, id := range it.nearest {
+		s.hold("F4", !isMissing(id), e, "it lacks figure %d, which was among the nearest, and is not ranked afresh", id)
+	}
+}
+
 // judgeScene returns the time of each source's list.
-func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
+func (s *Story) judgeScene(e *Event, ranking *Ranking) map[uint32]uint64 {
 	times, shown, distances := map[uint32]uint64{}, map[uint64]bool{}, []float64{}
 	slack := e.Scene.Slack
 	s.hold("F1", e.Text == "" && len(e.Scene.Figures)+len(e.Scene.Kept) <= mostInView, e, "it has %d figures", len(e.Scene.Figures)+len(e.Scene.Kept))
-	show := func(it Sight, how string) {
+	var nearest, wrong []uint64
+	show := func(it Sight) (isAllowed bool) {
 		away := distance(it.Position, e.Scene.From)
-		s.hold("F1", away <= viewReach+1+slack && s.maySee(it.ID, it.Time) && !shown[it.ID], e, "figure %d is %s, though hidden, doubled, or too far at %.0f mm", it.ID, how, away)
+		s.hold("F1", !shown[it.ID], e, "figure %d is doubled", it.ID)
 		shown[it.ID], distances = true, append(distances, away)
+		return away <= viewReach+1+slack && s.maySee(it.ID, it.Time)
 	}
 	for _, it := range e.Scene.Figures {
 		source := sourceOf(it.ID)
 		times[source] = cmp.Or(times[source], it.Time)
 		s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
 		s.hold("F3", it.Time == times[source], e, "it has figures of two lists of source %d", source)
-		show(it, "sent")
+		s.hold("F1", show(it), e, "figure %d is hidden, or too far at %.0f mm", it.ID, distance(it.Position, e.Scene.From))
 	}
 	// One that stays in view without a sighting is of the list that the others of its source show, or else of its last sighting's or a later one.
 	for _, it := range e.Scene.Kept {
@@ -163,7 +186,9 @@ func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 		if time, isKnown := times[sourceOf(it.ID)]; isKnown {
 			it, _ = figure(it.ID, time)
 			s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
-			show(it, "kept in view")
+			if !show(it) {
+				wrong = append(wrong, it.ID)
+			}
 		} else {
 			isAlive := slices.ContainsFunc(listsFrom(sourceOf(it.ID), it.Time), func(list *Event) bool {
 				return list.Text != "refused" && list.Began < e.At && it.ID%64 < list.Number && listAge(e, list.Tick) <= 2.5
@@ -179,9 +204,13 @@ func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 	for source, time := range times {
 		age := listAge(e, time)
 		s.hold("F3", age <= 2.5, e, "source %d's list is %.3f s old", source, age)
-		for i := 0; !e.Scene.IsPartial && int(source) < len(listSizes) && i < listSizes[source]; i++ {
+		for i := 0; int(source) < len(listSizes) && i < listSizes[source]; i++ {
 			it, _ := figure(uint64(source)*64+uint64(i), time)
-			s.hold("F4", shown[it.ID] || !s.maySee(it.ID, time) || distance(it.Position, e.Scene.From) > sure-1, e, "it lacks %v, which is among the nearest", it)
+			if s.maySee(it.ID, time) && distance(it.Position, e.Scene.From) <= sure-1 {
+				if nearest = append(nearest, it.ID); !shown[it.ID] {
+					wrong = append(wrong, it.ID)
+				}
+			}
 		}
 		for _, later := range listsFrom(source, time+1) {
 			if later.Began > e.At {
@@ -192,6 +221,10 @@ func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 			}
 		}
 	}
+	s.judgeRanking(e, ranking, nearest, wrong, func(id uint64) bool {
+		it, _ := figure(id, times[sourceOf(id)])
+		return it.Time != 0 && !shown[id] && s.maySee(id, it.Time) && distance(it.Position, e.Scene.From) < viewRange-slack
+	})
 	return times
 }
 
@@ -212,8 +245,10 @@ func (s *Story) judgeFigures() {
 		time uint64
 	}
 	latest, fresh := map[[3]uint32]Latest{}, map[uint32][]float64{}
+	rankings := map[uint32]*Ranking{}
 	for _, e := range s.of["figures"] {
-		times := s.judgeScene(e)
+		rankings[e.Client] = cmp.Or(rankings[e.Client], &Ranking{})
+		times := s.judgeScene(e, rankings[e.Client])
 		for source, time := range times {
 			key := [3]uint32{e.Client, e.Host, source}
 			if last := latest[key]; last.Event != nil && last.Number < e.Number {

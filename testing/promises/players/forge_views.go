@@ -138,7 +138,13 @@ func init() {
 		"crowded-out":        func(r *Record) { eachOf(r, "view", func(e *Event) { e.Number = quota - 1 }) },
 		"neighbour-left-out": changeViews(func(it *View, other uint64) { it.InView = without(it.InView, other) }),
 		"starved-neighbour":  changeViews(func(it *View, other uint64) { it.Sighted = without(it.Sighted, other) }),
-		"over-budget":        changeViews(func(it *View, _ uint64) { it.Bytes = 500 }),
+		"over-budget":        changeViews(func(it *View, _ uint64) { it.Bytes = 1300 }),
+		"never-ranked": func(r *Record) {
+			eachOf(r, "figures", func(e *Event) {
+				isLeftOut := func(it Sight) bool { return it.ID == 0 }
+				e.Scene.Figures, e.Scene.Kept = slices.DeleteFunc(e.Scene.Figures, isLeftOut), slices.DeleteFunc(e.Scene.Kept, isLeftOut)
+			})
+		},
 		"earlier-list": changeScene(func(r *Record, e *Event, time uint64) {
 			again := *e
 			again.Number++

@@ -1,13 +1,16 @@
 package main
 
-// The judges of N2 and N3, for view servers with the default settings.
+// The judges of N2 and N3.
 
 import (
 	"math"
 	"slices"
 )
 
-const nearest, alwaysSighted, budget = 100, 16, 9000
+const nearest, alwaysSighted, budget = 100, 16, 24_000
+
+// A ranking is 0.2 s old at most, and views are 50 ms apart at least.
+const viewsPerRanking = 4
 
 func isFavoured(viewer, other uint64) bool { return isLiving && mix(viewer+mix(other))%16 == 1 }
 
@@ -21,29 +24,31 @@ func (s *Story) judgeViews(stories map[uint64]*Story) {
 	}
 	for _, watched := range s.of["watched"] {
 		sightedAt := map[uint64]float64{}
-		for _, e := range s.of["view"] {
-			if e.Client != watched.Client || e.Text != "" {
-				continue
-			}
+		views := slices.DeleteFunc(slices.Clone(s.of["view"]), func(e *Event) bool { return e.Client != watched.Client || e.Text != "" })
+		for i, e := range views {
 			for _, id := range e.View.Sighted {
 				sightedAt[id] = e.At
 			}
 			if watched.Began+2 < e.At && e.At < watched.At-0.5 && isCalmForViews(e.At-2, e.At) {
-				s.judgeView(e, steady, sightedAt)
+				s.judgeView(e, views[i+1:min(len(views), i+1+viewsPerRanking)], steady, sightedAt)
 			}
 		}
 	}
 }
 
 // judgeView: all players are in range, so a view with room has everybody, and any view has the favoured while those are few.
-func (s *Story) judgeView(e *Event, steady []uint64, sightedAt map[uint64]float64) {
-	view, favoured := e.View, 0
+func (s *Story) judgeView(e *Event, next []*Event, steady []uint64, sightedAt map[uint64]float64) {
+	view, favoured, leaving := e.View, 0, 0
 	for _, id := range view.InView {
+		// One who has left is not sent again, but keeps its place until the next ranking.
+		if !slices.Contains(view.Sighted, id) && slices.ContainsFunc(next, func(it *Event) bool { return !slices.Contains(it.View.InView, id) }) {
+			leaving++
+		}
 		if isFavoured(s.id, id) {
 			favoured++
 		}
 	}
-	s.hold("N2", len(view.Sighted) >= min(alwaysSighted, len(view.InView)), e, "it has only %d sightings", len(view.Sighted))
+	s.hold("N2", len(view.Sighted)+leaving >= min(alwaysSighted, len(view.InView)), e, "it has only %d sightings", len(view.Sighted))
 	for _, id := range steady {
 		if len(view.InView) < nearest || isFavoured(s.id, id) && favoured < nearest {
 			s.hold("N2", slices.Contains(view.InView, id), e, "its %d players lack %d", len(view.InView), id)
