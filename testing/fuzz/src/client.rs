@@ -52,6 +52,13 @@ fn encrypted(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8>
     packet
 }
 
+fn short_state(key: &Key, form: u8, tick: u8, body: &[u8]) -> Vec<u8> {
+    let (mut nonce, mut packet) = ([0; 16], [&[0xc0 | (form % 4) << 4, tick], body].concat());
+    (nonce[0], nonce[8]) = (0xc0, tick);
+    key.encrypt(&nonce, &mut packet, 0, 2);
+    packet
+}
+
 /// The highest values of `choice` put a packet of any kind into Parts, and choose their number and
 /// which of them arrive.
 fn perhaps_in_parts(key: &Key, packet: Vec<u8>, choice: u8) -> Vec<Vec<u8>> {
@@ -110,12 +117,7 @@ pub fn client(bytes: &[u8]) {
                     &[&body, &state],
                 );
             }
-            Move::ShortState { form, tick, body } => {
-                let mut nonce = [0; 16];
-                (nonce[0], nonce[8]) = (0xc0, tick);
-                packet = [&[0xc0 | (form % 4) << 4, tick], &body[..]].concat();
-                key.encrypt(&nonce, &mut packet, 0, 2);
-            }
+            Move::ShortState { form, tick, body } => packet = short_state(&key, form, tick, &body),
             Move::PathChallenge(body) => {
                 packet = encrypted(&key, &[Kind::PathChallenge as u8, 0, 0], &[], &[&body])
             }
