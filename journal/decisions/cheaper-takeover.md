@@ -63,7 +63,7 @@ The host kept that VM's cores waiting for a third of their time at first, and fo
 
 | Design | |
 | --- | --- |
-| A warm heir: the first follower replays each player once a second | Built. It repeats every step of those players all the time, which took 1 to 2 ms in every 50 where the worker's own work took 10. At 47,520, bystanders were 72.6% on time, in one noisy run. It pays for a takeover's steps every 2.5 s, and a follower would run the game while its leader lives |
+| A warm heir: the first follower replays each player once a second | The commit "Try a warm heir". It repeats every step of those players all the time, which took 1 to 2 ms in every 50 where the worker's own work took 10. At 47,520, bystanders were 72.6% on time, in one noisy run. It pays for a takeover's steps every 2.5 s, and a follower would run the game while its leader lives |
 | Eight heirs | A setting. The busiest heir had 4,553 and 4,588 players, against 4,602 to 4,622 with six. That is 1%, where arithmetic gives 3.6% |
 | Replaying a player at its first packet | Not built. All packets come within one round trip, so the same work would begin 200 ms later. A leader would also hold states that no follower has been asked about |
 | A slower repair | Not built. It is already small |
