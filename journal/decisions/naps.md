@@ -49,6 +49,9 @@ The first weights missed the aim, and the last row meets all of it but the media
 At 1.05 times that capacity, with the first weights, the worst server had 96.3, 94.6 and 98.5% on time on sockets, against 95.8, 97.6 and 98.2% with the old pace. Bundled it had 92.6, 99.1 and 99.1%, against 99.5, 99.4 and 98.9%.
 An input cost 2 to 5% more there. The generators were still hurrying, and sent more bundles, so the bound became half of a round trip.
 
+On a fleet the rule stays near the old pace, as it is meant to. One run of 54,000 players on seven servers, with the first weights, had a median of 6.75 ms, where [the larger fleet before](where-the-time-goes.md) had 8.5. The machines and the load differed.
+The generator's three stages had medians of 0.41, 0.16 and 0.24 ms, for 0.53, 0.34 and 0.46. The owner's were about as before.
+
 ## Haste is no load
 
 A worker tells the node that a pass took less than it did: by the time that did not go on players' packets, up to 60 µs, times the share of passes that long naps would have spared.
@@ -62,8 +65,9 @@ With a cap of 100 µs, and the first weights, three servers on family 26 reporte
 | 1,000, on sockets | 35, 43 | **32, 23** | 3.6, 2.1 |
 
 The last row errs on the unsafe side. Our reading is that with few inputs for each shard, an entry is a cost of the input and not of the pass. So the cap became 60 µs, and since the discount is only an estimate, a worker near its limit does not hurry at all.
+Whether admission lets in as many as before is not shown. On a crowded host it took 663 to 1,090 players with the rule, and 495 to 729 with the old pace, in three runs each.
 
-The lab's `throttle` measures a server's need before it cuts it. Haste would have passed for need, and made every such trial easier, so those trials keep the old pace.
+The lab's `throttle` measures a server's need before it cuts it. Haste would have passed for need, and made every such trial easier, so those trials keep the old pace. One test throttles the default pace too, but judges only safety.
 
 ## The kernel's stamps
 

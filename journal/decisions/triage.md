@@ -20,13 +20,28 @@ A player's steps must all be made before its newest input can be answered. Those
 - After a short stall there is time for everybody, and players go by their oldest input.
 - After a long one, to save an input that is nearly late would make the last players' newest late. So an input counts as lost if it is older than 17 ms, less however far the work exceeds a tick. The newest never does.
 
-That puts the best result at about 40 ms' worth once the work exceeds 17 ms, and beyond 20 ms of work the next inputs are late too. The aim is therefore only just within reach at half load.
+That puts the best result at about 40 ms' worth once the work exceeds 17 ms, and beyond 20 ms of work the next inputs are late too.
 
 It begins only if the socket went unread for over a tick, and the worker's level is 0. A standing queue is an overload, which [the controller](pressure.md) must see as it did. A burst that a link has held up is still served oldest first.
 
 ## What it gave
 
-With the first version, on four shared cores, 2,000 bundled players kept a worker 21% busy, and one run made 40 ms' worth late for a least of 31. **It has not been timed at half load,** which needs six quiet cores.
+**At a quarter of a core it meets the aim. At half load it has not been timed, and we expect it to miss.** We had six quiet cores at no time.
+
+Three servers and one generator had four cores of a busy VM (family 26), with 6,500 bundled players. A server stopped for 50 ms twice a second. They took turns, since a single one that stalls now loses its players.
+
+| Build | Workers busy | Late for each stall, in ms' worth | The least | The aim |
+| --- | --- | --- | --- | --- |
+| `5205a21d`, one run | 28% | 49 | 34 | 46 |
+| This, two runs | 19 to 24% | 40, 41 | 31 | 43 |
+| This, under a profiler | | 47 | 31 | 43 |
+
+We had expected 34 at that load. In the profile, the peers' backlog took the first millisecond, reading the queue the second, and serving it until the eleventh. That is nearly what those inputs usually cost.
+At half load it would be over 20 ms, which by the reasoning above makes 55 to 60 ms' worth late. What is left to try:
+
+- **A margin.** Every player's oldest input that we try to save is answered after about 19 ms, so a little noise loses them all. 15.5 ms in place of 17 should give about 36.
+- **Reserved memory.** Fresh pages took 4% of that profile, and seem to bring stops of the host.
+- **Less work.** Opening, copying and coding the packets that a later one repeats is about a quarter of it.
 
 ## Wrong guesses
 

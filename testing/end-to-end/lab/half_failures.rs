@@ -94,10 +94,16 @@ fn a_stalled_disk_loses_nothing_or_the_lab_says_that_it_needs_root() {
     }
 }
 
-/// With a tenth of its need, a cluster is promised only safety while it lasts.
+/// With a tenth of its need, a cluster is promised only safety while it lasts. The lab fixes the
+/// servers' naps in such a run, so the last case gives them their default again.
 #[test]
 fn a_throttle_slows_every_path_and_loses_nothing() {
-    let cases = [("network_out", "--bundled"), ("network_in", "--relays 1"), ("cpu", "")];
+    let cases = [
+        ("network_out", "--bundled"),
+        ("network_in", "--relays 1"),
+        ("cpu", ""),
+        ("cpu", "--set gather_us=0"),
+    ];
     std::thread::scope(|scope| {
         for (resource, path) in cases {
             let scenario = format!(
