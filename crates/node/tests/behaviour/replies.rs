@@ -1,6 +1,7 @@
 //! Short headers and digests: each is used while it can be, and given up when it cannot.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use surefoot_check::Promise;
 use surefoot_node::PlayerPacket;
@@ -108,6 +109,28 @@ fn a_compact_input_is_stepped_unless_it_comes_after_a_filler() {
         cluster.run(1);
         assert!(cluster.count(Count::Replies) > replies, "it was not opened");
         assert_eq!(cluster.count(Count::Inputs) > inputs, fillers == 0);
+    }
+}
+
+#[test]
+fn play_is_compact_again_soon_after_seconds_of_delay_either_way() {
+    for (up, down) in [(300, 0), (0, 300), (150, 150), (40, 0), (0, 40), (600, 600)] {
+        let mut cluster = playing(Replies::Delta);
+        let mut on_the_way = VecDeque::from(vec![Vec::new(); up]);
+        cluster.players[0].delay = Duration::from_millis(10 * down);
+        for _ in 0..1_500 {
+            on_the_way.push_back(std::mem::take(&mut cluster.from_players));
+            cluster.from_players = on_the_way.pop_front().unwrap();
+            cluster.run(1);
+        }
+        cluster.from_players.extend(on_the_way.into_iter().flatten());
+        cluster.players[0].delay = Duration::ZERO;
+        (0..5).for_each(|_| cluster.run(100));
+        let fillers = cluster.count(Count::Fillers);
+        assert_steady(&mut cluster, Form::Delta);
+        assert!(is_compact(&cluster.players[0].heard), "{up} {down}");
+        assert_eq!(cluster.count(Count::Fillers), fillers);
+        assert_eq!(cluster.players[0].audit.findings().violations, []);
     }
 }
 
