@@ -91,6 +91,11 @@ Three real servers carried 7,500 players on memif, with `--set gather_us=2000` f
 | The watchdog, the coordinator and the store | 81, 85, 83 | 81, 76, 86 | Per server: about 2% of a core |
 | **The server** | **1,301, 1,404, 1,427** | **1,193, 1,345, 1,336** | **The leader's floor is about 350,** by its ratio to the game's step in the replay |
 
+## Sessions a core
+
+[The searches](../../reports/capacity-since-5205a21d.md) miss every goal: 4,564 a core on memif, for 6,000; 1.09 times `5205a21d` on AF_XDP and bundled, for 1.4 and 1.5; and 0.91 times on sockets, for no less.
+They have that period's other changes too, among them a cheaper takeover and shorter naps. We have not traced the loss on sockets, which is about as large as the searches' spread. The naps are our first guess.
+
 ## What stands in the way
 
 Twice the floor is 700 ns. The game's step, the kernel and the other threads take 500 of them, at 2,500 players a server. That leaves 200 for all the engine's work, and the floor's own share of that is 165.
