@@ -96,6 +96,9 @@ The price is that it ends by its date, and not with its connection.
 The first 16 get every read, so their lines are the rewind's own: 4 cm from the true path at p99, where ten views a second gave 12. The furthest get one read in eight, and were 55 to 70 cm from it at p99.
 Both ends of each such line are reads that the history has. So if a neighbour named them, and an input carried them, two rewinds would give the drawn point exactly. That is not built.
 
+The shorter delay also broke a shot in Puck's test. A player's time can be ahead of the read that shows it, so a moment that was drawn could be later than every read, and got 503 even with `partial`.
+The old 220 ms had hidden that. Such a question is now answered.
+
 ## How contact will sit on this
 
 Nothing of it is built. An offer goes from a view server to a player's owner, and not to its client, so it shares the feed and the search, and not the stream.

@@ -140,6 +140,17 @@ impl History {
         missing
     }
 
+    /// Whether a client can have drawn the question's moment although that is later than every read.
+    /// A player's time may be a little ahead of the cluster's, and the nearest are drawn soon.
+    pub fn is_drawn_ahead(&self, question: &Question) -> bool {
+        let Some(newest) = self.newest() else { return false };
+        let mut times = self.latest_reads().flat_map(|read| &read.times);
+        (newest.0 as f64..=(newest + MOST_LEAD).0 as f64).contains(&question.time)
+            && times.any(|(tick, _)| question.time <= tick.0 as f64)
+            && self.missing(&Question { time: newest.0 as f64, ..*question }).shards.len()
+                < self.shards.len()
+    }
+
     /// Answers from whatever it has. [`History::missing`] says whether that is everything.
     pub fn rewind(&self, question: &Question) -> Rewound {
         let mut search = Search::new(question);

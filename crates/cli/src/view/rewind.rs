@@ -273,7 +273,7 @@ impl Rewinder {
         }
         let Missing { shards: missing_shards, known_from } = history.missing(&question);
         let (missing, all) = (missing_shards.len(), usize::from(self.shards));
-        if missing == all || missing > 0 && !asked.partial {
+        if missing > 0 && !asked.partial || missing == all && !history.is_drawn_ahead(&question) {
             let lack = format!("{missing} of {all} shards are not known at that time and place");
             return Err(match known_from {
                 Some(from) => {

@@ -130,3 +130,20 @@ fn a_figure_is_not_shown_from_an_earlier_list_if_a_later_has_it_in_another_view_
     rig.run(50, |_| {});
     assert_eq!(drawn(&rig), [(0, 0.0)]);
 }
+
+#[test]
+fn every_view_has_the_figures_that_are_nearest_then() {
+    let mut rig = Rig::new(1, [[0; 3]]);
+    rig.servers = vec![Server::with(0, |it| it.interval = Duration::from_millis(50))];
+    rig.run(50, |_| {});
+    for first in (0..20).map(|nth| nth * 2) {
+        rig.run(4, |_| {});
+        rig.stream("wolves", in_a_row(2).map(|(id, at)| (first + id, at)));
+        rig.run(1, |_| {});
+        let (_, sent) = rig.down.last_mut().unwrap();
+        let (now, from) = (rig.now, rig.servers[0].name.players);
+        rig.watcher.handle_datagram(now, from, sent).unwrap();
+        let named = rig.watcher.take_figures().unwrap().sessions().map(|it| it.0).sum::<u64>();
+        assert_eq!(named, 2 * first + 1);
+    }
+}

@@ -267,3 +267,15 @@ fn across_a_failover_a_shard_is_missing_only_where_somebody_may_have_arrived() {
     assert_eq!(rig.history.missing(&at_the_other), missing(&[], None));
     assert_eq!(rig.history.rewind(&at_the_other).players.len(), 1);
 }
+
+#[test]
+fn a_moment_after_the_last_read_counts_as_drawn_only_if_a_player_had_reached_it() {
+    let mut rig = Rig::new(2);
+    rig.run(&[0, 1], 0..=95);
+    rig.read(0, 100, &[player(1, 104, 104)]);
+    let is_drawn = |rig: &Rig, time| rig.history.is_drawn_ahead(&question(time));
+    assert_eq!([102.5, 104.0, 104.5].map(|it| is_drawn(&rig, it)), [true, true, false]);
+    assert_eq!((rig.missing(102.0), rig.xs(102.0)), (missing(&[0, 1], None), vec![102]));
+    rig.read(1, 100, &[player(2, 900, 0)]);
+    assert!(!is_drawn(&rig, 131.0), "no player's time is rightly so far ahead");
+}
