@@ -118,7 +118,9 @@ impl Mirror {
     /// The names of the facts that have a later change here than the other log knows of.
     pub fn unknown_to(&self, other: &Mirror) -> Vec<&str> {
         let is_unknown = |ours: &&Record| match other.record(&ours.name) {
-            Some(theirs) => ours.revision > theirs.revision,
+            Some(theirs) => {
+                ours.revision > theirs.revision && (ours.value.is_some() || theirs.value.is_some())
+            }
             None => ours.value.is_some() && ours.revision > other.head.purged,
         };
         let is_fact = |it: &&Record| !is_marker(&it.name) && !it.name.starts_with(receipts::PREFIX);
