@@ -80,9 +80,16 @@ One thread, with 2,500 of 20,000 players as its clients, and without the kernel:
 
 Two thirds of the coder's time had been one load. About 45% of what is left is choosing who is in view, so a thread whose rounds take over 30 ms chooses five times a second and not ten.
 
-With 20,000 players on real processes, a view took 17 µs with the kernel's part, and the eight threads were 73% busy. Yet clients had only 17.4 to 18.4 views a second, in three runs.
-One cause can be read from the code: a round that began late counted the next from its own start, and so let a snapshot pass. That is mended, but not measured again.
-The load generator's 17 cores were also full, which makes the 86 to 95% of inputs on time say little. Its judge takes longer over a view than the view server does.
+Twice, 20,000 players were offered to real processes on 32 cores, three runs each time. Neither shows the aim.
+
+| Servers and generators | Logins refused | Views a second | Inputs on time | A view, with the feed and the kernel |
+| --- | --- | --- | --- | --- |
+| 5 and 7 | 4,100 to 5,100 | 17.4 to 18.4 | 86 to 95% | 23 to 25 µs |
+| 4 and 9, and a late round no longer makes the next miss its snapshot | 8,900 to 9,800 | 20.0 | 99.86 to 100% | 23 to 24 µs |
+
+The second has fewer players, so it does not show what that mend gains. In the first, the lab's generators and judges were full. Its judge takes longer over a view than the view server does.
+A wrong reading at first took the refused players to have got in later. The counts of views say that they did not, or mostly not.
+At 23 µs, 20,000 need nine cores. The next steps are a baseline without its outfit, packed keys for the choice's sorts, and a cheaper judge, so that six servers fit on the machine.
 
 Threads divide the clients by ID, and send by one socket. With `SO_REUSEPORT`, a client with several ports would have had a budget at each.
 
