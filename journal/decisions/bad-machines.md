@@ -39,6 +39,26 @@ One ack of two commits an input, so one late follower costs nothing. To replace 
 
 The relay's queries now carry a stamp. A hundred more a second follow its players' inputs, so each path is sampled by its traffic. A worker without players gets none of those, and so comes back after 7 s even if the path is still bad. The relapse then keeps it out for a minute.
 
+## What it achieves
+
+These are three runs on a quiet VM of 32 cores, with a release build from before the two changes below. The players were bundled, with `lean` 0.9.
+
+| | Result |
+| --- | --- |
+| One of three half-busy servers loses half its core | Its first shard left after 2 to 3 s. From 10 s on it was 99.92 to 100% on time, and kept 1 to 4 shards of 12 |
+| One of four stalls for 5 to 50 ms twice a second | It kept no shard, and the worst server was 100.0% on time |
+| `bad-machines`, twelve servers, 40,000 players: on time | 98.46, 98.97 and 99.17% |
+| The same: the worst server from 10 s into each of the nine turns | 85.8 to 99.2%. **One turn kept T7** |
+| The same: the longest pause | 572, 423 and 184 ms. The first run dropped 138 inputs, and its host took the most |
+
+So T7 is not promised. The stalling and the jittery server were empty at the end of every turn. The first three seconds of each turn had 3 to 14% late, while the slow server was overloaded, and that alone is 0.6% of the run.
+Later came bursts of two or three seconds, about as large as the slow server's remaining players. We read them as relapses: its limit rose as soon as it was under 65% busy. It now rises only with room for half as many again.
+We read the pauses as takers that were offered 32 shards at once, and claimed them before they had replayed them. A worker that is only a little late now offers eight at a time. **Neither change has run at that load.**
+
+Admission refused 234 to 2,178 of those 40,000 logins at first, at workers about half busy. It extends busy time in a straight line, and keeps room for a takeover, so this load is at its limit. That may be the fleet's cause too, and is not mended.
+
+With 1,200 players and twelve servers on four cores, every turn kept T7, with 80 moves for lateness and 191 for balance among 96 shards. That is one run. A build on the same cores made everybody late for 12 s of it.
+
 ## Wrong guesses
 
 - **A late input is the worker's fault if its cause is.** With passes of 10 ms, as in the node's tests, every leader was late and every idle worker was not, so the shard went round. Over a hundred tests failed. Inputs now count only at a worker that is short of something.

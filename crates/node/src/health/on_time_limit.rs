@@ -28,6 +28,11 @@ const MARGIN: f32 = 0.005;
 /// The margin of one without players, and of one whose lateness may be only a burst of work.
 const CLEAR_MARGIN: f32 = 0.05;
 const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
+/// Beside others that are this late, every worker has bad seconds, and a move's own cost is a fair part of its gain.
+/// A worker must then be late alone for long, or held up for most of its time, and it stays away for longer.
+const NOISY_FROM: f32 = 0.02;
+const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(15);
+const MOSTLY: f32 = 0.55;
 /// It is on time again within this share of the others.
 const RECOVERED_MARGIN: f32 = 0.001;
 /// A stall's backlog can make this many times as many inputs late as the stall itself.
@@ -96,7 +101,7 @@ impl OnTimeLimit {
         }
         let most = most + if load.sessions > 0 { MARGIN } else { CLEAR_MARGIN };
         let is_late_now = self.mean(1) > most;
-        let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now);
+        let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now && !self.may_be_noise(now, view));
         // A shortage may be everybody's, and only show here first. A link's room shows even less than a core's.
         let others_have_room = match wanted {
             Some(0) if !is_short_of_network => view.is_half_calm(),
@@ -119,9 +124,16 @@ impl OnTimeLimit {
             None if now - self.comfortable_at > BURST_ENDS_WITHIN => {
                 self.limit = self.limit.min(Some(affordable.max(1)));
             }
-            None => self.raise(now, affordable, view),
+            None => self.raise(now, (load.sessions, affordable), view),
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
+    }
+
+    fn may_be_noise(&self, now: Time, view: &ClusterView) -> bool {
+        let held_up = self.history.iter().take(FORGIVEN).map(|it| it.held_up).sum::<f32>();
+        is_noisy(view)
+            && held_up < MOSTLY * FORGIVEN as f32
+            && self.late_since.is_none_or(|since| now - since < NOISE_ENDS_WITHIN)
     }
 
     /// The limit that would mend its lateness, if it has over the `most` that it may have.
@@ -142,14 +154,16 @@ impl OnTimeLimit {
         })
     }
 
-    fn raise(&mut self, now: Time, affordable: u32, view: &ClusterView) {
+    fn raise(&mut self, now: Time, (sessions, affordable): (u32, u32), view: &ClusterView) {
         let Some(limit) = self.limit.filter(|_| now >= self.held_until) else { return };
         let is_awaited = view.alive().any(|(peer, it)| it.lacks_room && peer != view.me());
         let proof = if limit > 0 || is_awaited { SHORT_PROOF } else { PROOF };
-        if self.mean(proof) <= view.usual_lateness().share() + RECOVERED_MARGIN
-            && affordable > limit
-        {
-            self.limit = (affordable < view.mean_sessions()).then_some(affordable);
+        // Busy time understates what a slow machine lacks, so a little to spare is no sign of recovery.
+        let has_recovered = affordable >= view.mean_sessions() - view.mean_sessions() / 8;
+        let has_much_room = affordable > limit.max(sessions + sessions / 2);
+        let is_on_time = self.mean(proof) <= view.usual_lateness().share() + RECOVERED_MARGIN;
+        if is_on_time && (has_recovered && affordable > 0 || has_much_room) {
+            self.limit = (!has_recovered).then_some(affordable);
             self.raised_at = Some(now);
         }
     }
@@ -168,7 +182,7 @@ impl OnTimeLimit {
         if self.limit.map_or(2 * limited >= view.alive().count(), |old| old <= limit) {
             return;
         }
-        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) {
+        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) || is_noisy(view) {
             self.held_until = now + RELAPSE_PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
             self.relapses += 1;
         } else if self.limit.is_none() {
@@ -188,6 +202,10 @@ impl OnTimeLimit {
         let worst = shares.windows(FORGIVEN).map(sum).reduce(f32::max);
         worst.map_or(0.0, |worst| (sum(&shares) - worst) / JUDGED as f32)
     }
+}
+
+fn is_noisy(view: &ClusterView) -> bool {
+    view.usual_lateness().share() > NOISY_FROM
 }
 
 /// How many sessions would make it as busy as the others, or comfortably so. Its fixed costs count
@@ -255,8 +273,12 @@ mod tests {
 
     #[test]
     fn among_noisy_machines_only_one_that_is_far_later_loses_its_players() {
-        let limit = |share| Rig::new().run(100, 0.05, |_| Late { held_up: share, all: share });
+        let late = |share| move |_| Late { held_up: share, all: share };
+        let limit = |share| Rig::new().run(250, 0.05, late(share));
         assert_eq!([0.08, 0.15].map(limit), [None, Some(0)]);
+        let mut rig = Rig::new();
+        assert_eq!([rig.run(80, 0.05, late(0.3)), rig.run(100, 0.05, |_| WELL)], [None; 2]);
+        assert_eq!([rig.run(20, 0.05, |_| STOPPED), rig.run(500, 0.05, |_| WELL)], [Some(0); 2]);
     }
 
     #[test]
@@ -265,6 +287,8 @@ mod tests {
         rig.1.busy_percent = 66;
         assert_eq!(rig.run(20, 0.0, |_| BEHIND), Some(50));
         assert_eq!(rig.run(600, 0.0, |_| WELL), Some(50));
+        rig.1.busy_percent = 50;
+        assert_eq!(rig.run(50, 0.0, |_| WELL), Some(50));
         rig.1.busy_percent = 81;
         assert_eq!(rig.run(31, 0.0, |_| WELL), Some(40));
         rig.1.busy_percent = 25;
