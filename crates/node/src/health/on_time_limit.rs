@@ -28,11 +28,11 @@ const MARGIN: f32 = 0.005;
 /// The margin of one without players, and of one whose lateness may be only a burst of work.
 const CLEAR_MARGIN: f32 = 0.05;
 const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
-/// Beside others that are this late, every worker has bad seconds, and a move's own cost is a fair part of its gain.
-/// A worker must then be late alone for long, or held up for most of its time, and it stays away for longer.
-const NOISY_FROM: f32 = 0.02;
+/// In a [noisy](ClusterView::is_noisy) fleet, a worker must be late alone for this long, or held up for most of its time.
 const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(15);
 const MOSTLY: f32 = 0.55;
+/// Only one worker in so many may be limited for the first, or the takers would be late in their turn.
+const LIMITED_IN_NOISE: usize = 8;
 /// It is on time again within this share of the others.
 const RECOVERED_MARGIN: f32 = 0.001;
 /// A stall's backlog can make this many times as many inputs late as the stall itself.
@@ -101,7 +101,9 @@ impl OnTimeLimit {
         }
         let most = most + if load.sessions > 0 { MARGIN } else { CLEAR_MARGIN };
         let is_late_now = self.mean(1) > most;
-        let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now && !self.may_be_noise(now, view));
+        let wanted = self
+            .wanted(now, most, load, view)
+            .filter(|_| is_late_now && !self.may_be_noise(now, view));
         // A shortage may be everybody's, and only show here first. A link's room shows even less than a core's.
         let others_have_room = match wanted {
             Some(0) if !is_short_of_network => view.is_half_calm(),
@@ -118,7 +120,7 @@ impl OnTimeLimit {
         self.is_held_back = self.is_late_alone && !others_have_room;
         match wanted {
             // The others may need what room this worker has.
-            _ if !view.is_half_calm() => _ = self.limit.take_if(|_| !is_late_now),
+            _ if view.is_overloaded() => _ = self.limit.take_if(|_| !is_late_now),
             Some(limit) if others_have_room => self.lower(now, limit, view),
             Some(_) => {}
             None if now - self.comfortable_at > BURST_ENDS_WITHIN => {
@@ -131,9 +133,10 @@ impl OnTimeLimit {
 
     fn may_be_noise(&self, now: Time, view: &ClusterView) -> bool {
         let held_up = self.history.iter().take(FORGIVEN).map(|it| it.held_up).sum::<f32>();
-        is_noisy(view)
+        view.is_noisy()
             && held_up < MOSTLY * FORGIVEN as f32
-            && self.late_since.is_none_or(|since| now - since < NOISE_ENDS_WITHIN)
+            && (self.late_since.is_none_or(|since| now - since < NOISE_ENDS_WITHIN)
+                || self.limit.is_none() && LIMITED_IN_NOISE * limited(view) >= view.alive().count())
     }
 
     /// The limit that would mend its lateness, if it has over the `most` that it may have.
@@ -178,11 +181,10 @@ impl OnTimeLimit {
     }
 
     fn lower(&mut self, now: Time, limit: u32, view: &ClusterView) {
-        let limited = view.alive().filter(|(_, it)| it.on_time_limit.is_some()).count();
-        if self.limit.map_or(2 * limited >= view.alive().count(), |old| old <= limit) {
+        if self.limit.map_or(2 * limited(view) >= view.alive().count(), |old| old <= limit) {
             return;
         }
-        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) || is_noisy(view) {
+        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) || view.is_noisy() {
             self.held_until = now + RELAPSE_PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
             self.relapses += 1;
         } else if self.limit.is_none() {
@@ -204,8 +206,8 @@ impl OnTimeLimit {
     }
 }
 
-fn is_noisy(view: &ClusterView) -> bool {
-    view.usual_lateness().share() > NOISY_FROM
+fn limited(view: &ClusterView) -> usize {
+    view.alive().filter(|(_, it)| it.on_time_limit.is_some()).count()
 }
 
 /// How many sessions would make it as busy as the others, or comfortably so. Its fixed costs count
