@@ -22,7 +22,7 @@ An echo names only the newest datagram, so a link that holds packets and lets th
 ## When to act
 
 The measure leaves out its worst second, and is compared with the others' whole measure. That one rule does two jobs: a single stall moves nothing, and when a trouble strikes all at once, the others' gossip is a second ahead of anybody's verdict.
-The comparison is with the two-thirds quantile, so a third may be bad. At twice that, a fleet whose servers are 1 to 8% late should lose only those over about 12%. No fleet has run it.
+The comparison is with the two-thirds quantile, so a third may be bad.
 
 Stalls and links make any number of players late, so they empty the worker. Load does not, and emptying one of three half-busy servers would leave the others at 80%, where 5% are late. So load halves a limit.
 
@@ -59,6 +59,23 @@ Admission refused 234 to 2,178 of those 40,000 logins at first, at workers about
 
 With 1,200 players and twelve servers on four cores, every turn kept T7, with 80 moves for lateness and 191 for balance among 96 shards. That is one run. A build on the same cores made everybody late for 12 s of it.
 
+## On a fleet it was a storm
+
+These are one run each, of two minutes, on shared VMs.
+
+| | On time | Median | Moves for lateness; for balance | Logins refused |
+| --- | --- | --- | --- | --- |
+| 54,000 on 7 servers, `52066b37` | 99.5% | 6.8 ms | 46; 87, of 105 shards | 0 |
+| 200,000 on 26 slower servers, `ff4fb5b0` | **80.5%** | 12.7 ms | **560; 1,014,** of 468 shards | 22,268 |
+| The same with `balances_players = false` | 89.6% | 9.2 ms | None | 10,635 |
+| That again, with the old naps | 82.0% | 10.7 ms | None | |
+
+The fleet itself swings, but with moves the workers waited for a core for 25% of their time, against 13%. The log shows musical chairs. The first five servers to be emptied were bad ones. Their takers then had a fifth more players,
+were late from load, and halved their limits in turn: 109 limits fell, while the usual lateness was 1 to 6%. **85% busy is no proof of room on such machines.** Limits were also lifted whenever half of the fleet was not calm, probation or not.
+
+So a fleet in which a third break T1 now counts as noisy. There a worker must be late alone for 15 s, an eighth at most are limited, each waits a minute, and balance is four times as lax. A limit is lifted early only if half of the others are overloaded.
+**No fleet has run these rules.** Of that run's refusals, 52,231 were `at_capacity` and 300 `overloaded`. So the cause is the measured limit, and not the network's, as we guessed below.
+
 ## Wrong guesses
 
 - **A late input is the worker's fault if its cause is.** With passes of 10 ms, as in the node's tests, every leader was late and every idle worker was not, so the shard went round. Over a hundred tests failed. Inputs now count only at a worker that is short of something.
@@ -67,6 +84,7 @@ With 1,200 players and twelve servers on four cores, every turn kept T7, with 80
 - **What made a worker late before it shed players still counts.** A real server on a quarter of a core went from half of its players to none in 0.65 s.
 - **Half is enough if it ends the lateness.** That server then ran 72% busy for 24 s, and was late again: 94.9% on time. A limited worker now sheds down to 65%.
 - **A sudden round trip of 700 ms for all is a shared trouble.** It is a silence, and 11 seeds of the new story failed over, as they must. The story's lag now grows.
+- **Three seconds are enough for a shard to stay.** While a lossy zone came and went, balance passed a shard with one player on four times in ten seconds. Leaving the order of its followers alone did not help. In an idle cluster it now stays for six.
 
 ## Troubles that all share
 
