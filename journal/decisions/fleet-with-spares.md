@@ -7,7 +7,9 @@
 1. Where a datagram is dear, does waking more often gain time or lose it? Does placement settle, on machines that are really bad? Seven servers at the full run's load for each can answer that.
 2. With 26 servers, PostgreSQL and a machine destroyed, how far are 200,000 players from the floor, and which causes are left? That takes 53 machines.
 
-Both runs are in `plans/fifth.toml`.
+3. After those runs, placement was made to move less in a noisy fleet. Does the storm end? That takes the 53 again.
+
+Both sizes are in `plans/fifth.toml`.
 
 **The mission is not met, and on this fleet we came no closer.** 200,000 players were 80.5% on time, where the floor had 98.6%. We are late 14 times as often as the floor, and the median is 2.6 times its own. No state was wrong, and every session was read back, in all four runs.
 
