@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from cluster import ETCD, STORE, VIEWS, Cluster
+from packets import mangled
 from schedules import crash, excusing, one, pause, schedule
 from words import accept_loss, recovers, recovers_or_stalls
 
@@ -55,3 +56,9 @@ def views_loss(c: Cluster) -> None:
             undo()
             recovers_or_stalls(c)
             pause(c, 4)
+
+
+@schedule(world=True, followers=2, view_budget=9000)
+def views_default_budget(c: Cluster) -> None:
+    """The default does not suffice for this game, so neither N2 nor the ranks of F4 are judged. All else is, while packets are mangled."""
+    mangled(c)

@@ -149,6 +149,14 @@ type Ranking struct {
 
 // judgeRanking: a view is right as it stands, or else has all of a recent one's nearest who may still be sent.
 func (s *Story) judgeRanking(e *Event, it *Ranking, nearest, wrong []uint64, isMissing func(id uint64) bool) {
+	if !budgetSuffices() {
+		return
+	}
+	if e.Scene.Slack == 0 && isCalmForViews(e.At-2, e.At) && slices.ContainsFunc(e.Scene.Figures, func(it Sight) bool { return sourceOf(it.ID) == crowd }) {
+		if checked["crowded"]++; !e.Scene.IsPartial && len(wrong) == 0 && len(nearest) >= quota-1 {
+			checked["ranked"]++
+		}
+	}
 	if it.last == nil || it.last.Stream != e.View.Stream || it.last.Number+1 != e.View.Number || e.Scene.IsPartial {
 		*it = Ranking{}
 	}
@@ -158,6 +166,14 @@ func (s *Story) judgeRanking(e *Event, it *Ranking, nearest, wrong []uint64, isM
 	s.hold("F4", it.since <= viewsPerRanking, e, "for %d views it has not been ranked afresh: it lacks or keeps %v", it.since, wrong)
 	for _, id := range it.nearest {
 		s.hold("F4", !isMissing(id), e, "it lacks figure %d, which was among the nearest, and is not ranked afresh", id)
+	}
+}
+
+// judgeRankings leaves a view server no way round judgeRanking, such as partial views: in a crowd, one view in five must show a whole quota to be right.
+func judgeRankings() {
+	all := &Story{role: "all"}
+	if checked["crowded"] >= 100 {
+		all.hold("F4", checked["ranked"]*(viewsPerRanking+1) >= checked["crowded"], &Event{At: epoch0}, "only %d of %d views of a crowd were ranked afresh", checked["ranked"], checked["crowded"])
 	}
 }
 

@@ -139,6 +139,7 @@ func init() {
 		"neighbour-left-out": changeViews(func(it *View, other uint64) { it.InView = without(it.InView, other) }),
 		"starved-neighbour":  changeViews(func(it *View, other uint64) { it.Sighted = without(it.Sighted, other) }),
 		"over-budget":        changeViews(func(it *View, _ uint64) { it.Bytes = 1300 }),
+		"always-partial":     func(r *Record) { eachOf(r, "figures", func(e *Event) { e.Scene.IsPartial = true }) },
 		"never-ranked": func(r *Record) {
 			eachOf(r, "figures", func(e *Event) {
 				isLeftOut := func(it Sight) bool { return it.ID == 0 }

@@ -7,7 +7,12 @@ import (
 	"slices"
 )
 
-const nearest, alwaysSighted, budget = 100, 16, 24_000
+const nearest, alwaysSighted = 100, 16
+
+var budget float64 // Of the view servers, in bytes a second.
+
+// budgetSuffices tells whether N2 and the ranks of F4 are promised to a game that teleports so much.
+func budgetSuffices() bool { return budget >= 24_000 }
 
 // A ranking is 0.2 s old at most, and views are 50 ms apart at least.
 const viewsPerRanking = 4
@@ -29,7 +34,7 @@ func (s *Story) judgeViews(stories map[uint64]*Story) {
 			for _, id := range e.View.Sighted {
 				sightedAt[id] = e.At
 			}
-			if watched.Began+2 < e.At && e.At < watched.At-0.5 && isCalmForViews(e.At-2, e.At) {
+			if budgetSuffices() && watched.Began+2 < e.At && e.At < watched.At-0.5 && isCalmForViews(e.At-2, e.At) {
 				s.judgeView(e, views[i+1:min(len(views), i+1+viewsPerRanking)], steady, sightedAt)
 			}
 		}
