@@ -140,15 +140,8 @@ func listAge(view *Event, time uint64) float64 {
 	return max(view.Began-float64(time)/100, map[bool]float64{false: elapsed(float64(time)/100, view.At) - 0.05}[during(view.At, view.At, "beyond")])
 }
 
-// Ranking is what a watcher's unbroken series of views has shown of the view server's last ranking.
-type Ranking struct {
-	last    *View
-	nearest []uint64 // Of the latest view that was right as it stood.
-	since   int      // The views after that one, or after a gap.
-}
-
-// judgeRanking: a view is right as it stands, or else has all of a recent one's nearest who may still be sent.
-func (s *Story) judgeRanking(e *Event, it *Ranking, nearest, wrong []uint64, isMissing func(id uint64) bool) {
+// judgeRanking: each view has all of the nearest, and keeps none that is hidden or too far.
+func (s *Story) judgeRanking(e *Event, nearest, wrong []uint64) {
 	if !budgetSuffices() {
 		return
 	}
@@ -157,28 +150,19 @@ func (s *Story) judgeRanking(e *Event, it *Ranking, nearest, wrong []uint64, isM
 			checked["ranked"]++
 		}
 	}
-	if it.last == nil || it.last.Stream != e.View.Stream || it.last.Number+1 != e.View.Number || e.Scene.IsPartial {
-		*it = Ranking{}
-	}
-	if it.last, it.since = e.View, it.since+1; len(wrong) == 0 {
-		it.nearest, it.since = nearest, 0
-	}
-	s.hold("F4", it.since <= viewsPerRanking, e, "for %d views it has not been ranked afresh: it lacks or keeps %v", it.since, wrong)
-	for _, id := range it.nearest {
-		s.hold("F4", !isMissing(id), e, "it lacks figure %d, which was among the nearest, and is not ranked afresh", id)
-	}
+	s.hold("F4", len(wrong) == 0 || e.Scene.IsPartial, e, "it lacks or wrongly keeps %v", wrong)
 }
 
-// judgeRankings leaves a view server no way round judgeRanking, such as partial views: in a crowd, one view in five must show a whole quota to be right.
+// judgeRankings leaves a view server no way round judgeRanking, such as partial views: in a crowd, half of the views must show a whole quota to be right.
 func judgeRankings() {
 	all := &Story{role: "all"}
 	if checked["crowded"] >= 100 {
-		all.hold("F4", checked["ranked"]*(viewsPerRanking+1) >= checked["crowded"], &Event{At: epoch0}, "only %d of %d views of a crowd were ranked afresh", checked["ranked"], checked["crowded"])
+		all.hold("F4", checked["ranked"]*2 >= checked["crowded"], &Event{At: epoch0}, "only %d of %d views of a crowd were ranked afresh", checked["ranked"], checked["crowded"])
 	}
 }
 
 // judgeScene returns the time of each source's list.
-func (s *Story) judgeScene(e *Event, ranking *Ranking) map[uint32]uint64 {
+func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 	times, shown, distances := map[uint32]uint64{}, map[uint64]bool{}, []float64{}
 	slack := e.Scene.Slack
 	s.hold("F1", e.Text == "" && len(e.Scene.Figures)+len(e.Scene.Kept) <= mostInView, e, "it has %d figures", len(e.Scene.Figures)+len(e.Scene.Kept))
@@ -237,10 +221,7 @@ func (s *Story) judgeScene(e *Event, ranking *Ranking) map[uint32]uint64 {
 			}
 		}
 	}
-	s.judgeRanking(e, ranking, nearest, wrong, func(id uint64) bool {
-		it, _ := figure(id, times[sourceOf(id)])
-		return it.Time != 0 && !shown[id] && s.maySee(id, it.Time) && distance(it.Position, e.Scene.From) < viewRange-slack
-	})
+	s.judgeRanking(e, nearest, wrong)
 	return times
 }
 
@@ -261,10 +242,8 @@ func (s *Story) judgeFigures() {
 		time uint64
 	}
 	latest, fresh := map[[3]uint32]Latest{}, map[uint32][]float64{}
-	rankings := map[uint32]*Ranking{}
 	for _, e := range s.of["figures"] {
-		rankings[e.Client] = cmp.Or(rankings[e.Client], &Ranking{})
-		times := s.judgeScene(e, rankings[e.Client])
+		times := s.judgeScene(e)
 		for source, time := range times {
 			key := [3]uint32{e.Client, e.Host, source}
 			if last := latest[key]; last.Event != nil && last.Number < e.Number {
