@@ -43,8 +43,11 @@ One search gave `5205a21d` a capacity of 5,987 on sockets and 25,000 bundled, an
 | 1.4 and 3; a third. Three runs | 1.85 to 1.93; 3.25 to 3.36; 12.3 | 1.69 to 1.89; 3.33 to 3.63; 2.9 |
 | 1.25 and 3, one run | 1.65; 2.94; 13.1 | 1.64; 3.38; 3.1 |
 | 1.2 and 1.5, one run | 1.37; 2.70; 14.2 | 1.51; 3.52; 3.4 |
+| `5205a21d` again, on another VM of that kind, three runs | 2.33 to 2.53; 3.68 to 4.16; 9.5 to 10.4 | 2.98 to 3.31; 5.02 to 6.37; 2.2 to 2.5 |
+| **The rule above** (`ff4fb5b0` and later), in turn with those | **1.09 to 1.14; 2.10 to 2.73;** 14.2 | **1.33 to 1.40; 2.51 to 2.70;** 3.4 |
 
-The first weights missed the aim, and the last row meets all of it but the median on sockets, at 0.53. The rule above is a little more eager than that row, and **has not been timed on an idle machine.**
+The first weights missed the aim. With the last, the three pairs' medians are 0.45, 0.47 and 0.46 of the old on sockets, and 0.42, 0.45 and 0.46 bundled. Their p99s are 0.50, 0.57 and **0.71,** and 0.39, 0.51 and 0.52.
+That build also has a cheaper input and smaller packets, and its generators hurry too. The price is about half as much CPU again at this load. Its capacity was not held against its own at the old pace.
 
 At 1.05 times that capacity, with the first weights, the worst server had 96.3, 94.6 and 98.5% on time on sockets, against 95.8, 97.6 and 98.2% with the old pace. Bundled it had 92.6, 99.1 and 99.1%, against 99.5, 99.4 and 98.9%.
 An input cost 2 to 5% more there. The generators were still hurrying, and sent more bundles, so the bound became half of a round trip.
