@@ -11,9 +11,9 @@
 
 Both sizes are in `plans/fifth.toml`.
 
-**The mission is not met, and on this fleet we came no closer.** 200,000 players were 80.5% on time, where the floor had 98.6%. We are late 14 times as often as the floor, and the median is 2.6 times its own. No state was wrong, and every session was read back, in all four runs.
+**The mission is not met, and on this fleet we came no closer.** 200,000 players were 80.5% on time, where the floor had 98.6%. We are late 14 times as often as the floor, and the median is 2.6 times its own. No state was wrong, and every session was read back, in all five runs.
 
-All machines were shared VMs of 6 cores, of which 4 were online and polled. Their network is a tunnel on their own cores, with an MTU of 60,000, and their speeds differ by up to a factor of 2. Both fleets together took 93 core-hours.
+All machines were shared VMs of 6 cores, of which 4 were online and polled. Their network is a tunnel on their own cores, with an MTU of 60,000, and their speeds differ by up to a factor of 2. The first two fleets together took 93 core-hours.
 
 ## Seven servers
 
@@ -64,3 +64,23 @@ An input took 25 bytes up, 16 down and 17 to its followers.
 5. **Admission still refuses** at workers that later carry everybody.
 6. **In run 2, about 3,300 players had almost no input applied for 46 s,** and some paused for 43 s. That is one generator thread's share, and all were on one server, which was fit, gave them 11 million fillers and took 12,000 more logins. They recovered by themselves.
    A thread that falls behind may collapse, or one flow through the tunnel may have failed, or the client may not recover. **It is not traced.**
+
+## Again, with fewer moves
+
+One run on a new fleet of family 25, with the defaults and a machine destroyed. The servers were `8394d9ea`, and the lab was as before. It took 39 core-hours. No state was wrong, and every session was read back.
+**It was 74.1% on time, and the floor 96.7%.** So we were late 8 times as often as the floor, and the median was 2.2 times its own. These hosts were worse still, and only 51% of inputs were punctual, so the run does not count.
+
+| | Run 4 | Its floor |
+| --- | --- | --- |
+| The best server; half; 90%; the last | 89; 75; 57; 48% | the last, 75% |
+| The typical input; the slowest 1% | 14.0; 71 ms | 6.3; 37 ms |
+| Logins: half; 90%; the last | 11; 23; 70 s, with 28,991 refused at first | |
+| Moves, of 468 shards | 429 by balance, 239 by ejection | |
+| The median worker: computing; kernel; waiting for a core; asleep | 31; 9; 19; 41% | |
+| Late by: network; generator; follower; behind; client; stalled | 34; 36; 11; 3; 10; 4% | |
+| The longest pause; inputs dropped | **10.3 s; 2.7 million** | |
+
+1. **The moves fell by 58%, but the storm has not ended.** Nothing on a fleet shows yet that placement by lateness gains anything.
+2. **The long pause is a generator's.** For 10 s, about 333,000 inputs a second were not applied, which is again exactly one thread's. This time its players were on six servers, and it began 4 s before the machine was destroyed.
+   So a thread that falls behind seems to collapse. We have not reproduced that, and do not know whether the lab or the client library is at fault. It hides the destruction's own pause.
+3. **The generators must be mended first.** They sent 21% of inputs late, and the worst one 82%, with little time stolen. Until they are cheaper, or there are more of them, such a fleet measures the lab.
