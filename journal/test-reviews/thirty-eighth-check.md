@@ -46,3 +46,8 @@ It compared the names of all tests on both sides. Eight are gone, and each has a
 | Two planted bugs of figures have new seeds, and four others follow renamed code | The same bugs |
 | Simulated runs with a stop, an odd number of players or a shared trouble take another course | No judge changed |
 | Tests of bundles name the wait that was the default. Literals, signatures and lists of tests follow the code | No assertion changed |
+
+## Afterwards, with no second reader
+
+The two tests of a jittery link in `lab/bad_machines.rs` failed in a full run at `8394d9ea`, where other tests made the two good servers 24 to 30% late. In a fleet so late, placement waits 15 s, and the trace rightly blames other causes too.
+Both now run alone. Their assertions, load, faults and seeds are unchanged.
