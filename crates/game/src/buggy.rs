@@ -121,6 +121,11 @@ impl<G: Game> Game for Buggy<G> {
         Bug::triggered_by(input).into_iter().for_each(Bug::strike);
     }
 
+    fn step_among(&self, state: &mut G::State, input: &G::Input, near: &crate::Near) {
+        self.0.step_among(state, input, near);
+        Bug::triggered_by(input).into_iter().for_each(Bug::strike);
+    }
+
     #[inline]
     fn footprint(state: &G::State) -> Blocks {
         G::footprint(state)
@@ -148,6 +153,19 @@ impl<G: Game> Game for Buggy<G> {
     #[inline(always)]
     fn events(&self) -> Option<crate::EventsLayout> {
         self.0.events()
+    }
+
+    #[inline(always)]
+    fn contact(&self) -> Option<crate::Contact> {
+        self.0.contact()
+    }
+
+    fn body(&self, state: &G::State) -> Option<crate::Body> {
+        self.0.body(state)
+    }
+
+    fn may_touch(&self, player: &Presence, other: &Presence) -> bool {
+        self.0.may_touch(player, other)
     }
 
     fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {

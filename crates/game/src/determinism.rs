@@ -2,6 +2,7 @@
 
 use bytemuck::{Zeroable, bytes_of, pod_read_unaligned};
 
+use crate::contact::step_in_made_up_crowd;
 use crate::fixed::{Rng, mix};
 use crate::surroundings::{MISUSED, spawn_in_made_up_world};
 use crate::{Game, Movement, Playtest, SessionId, SurroundingsLayout, fits};
@@ -86,7 +87,7 @@ pub fn play_script<G: Game>(game: &G, session: SessionId, script: &[u8]) -> Vec<
         if step[0] != 0 {
             game.command(&mut state, &pod_read_unaligned(command));
         }
-        game.step(&mut state, &pod_read_unaligned(input));
+        step_in_made_up_crowd(game, &mut state, &pod_read_unaligned(input));
         states.extend_from_slice(bytes_of(&state));
     }
     states
@@ -98,7 +99,7 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
         game.command(state, command);
     }
     let (before, footprint) = (*state, G::footprint(state));
-    game.step(state, &played.input);
+    step_in_made_up_crowd(game, state, &played.input);
     let mut pairs = bytes_of(&before).iter().zip(bytes_of(state)).enumerate();
     if let Some((byte, _)) = pairs.find(|(at, (old, new))| old != new && !footprint.holds(*at)) {
         panic!("{}: a step changed byte {byte}, outside its footprint", game.name());

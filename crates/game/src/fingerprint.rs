@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use bytemuck::bytes_of;
 
+use crate::contact::step_in_made_up_crowd;
 use crate::events::UNANNOUNCED;
 use crate::fixed::Rng;
 use crate::surroundings::{MISUSED, spawn_in_made_up_world};
-use crate::{Digest, Game, SessionId, SurroundingsLayout, extrapolation};
+use crate::{Contact, Digest, Game, SessionId, SurroundingsLayout, extrapolation};
 
 // Every saved identity depends on these numbers, and on `Rng`.
 const PLAYERS: u64 = 8;
@@ -95,6 +96,9 @@ enum Call {
 }
 
 pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor>) -> Findings {
+    if let verdict @ Err(_) = Contact::check(&**game) {
+        return Findings { rules: Digest::default(), extrapolation: 0, verdict };
+    }
     let progress = Arc::new(Mutex::new(Progress::default()));
     let (is_running, has_ended) = mpsc::channel::<()>();
     let shared = (game.clone(), progress.clone(), supervisor.clone());
@@ -154,7 +158,7 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
                 command.iter().for_each(|command| game.command(&mut next, command));
                 for step in 0..=STEPS_PER_INPUT {
                     let input = if step < STEPS_PER_INPUT { input } else { game.filler(&next) };
-                    game.step(&mut next, &input);
+                    step_in_made_up_crowd(game, &mut next, &input);
                     states.push(next);
                 }
                 next

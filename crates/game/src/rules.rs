@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
 use crate::{
-    Appearance, Blocks, Coder, EventsLayout, Layout, Outfit, Presence, SurroundingsLayout,
+    Appearance, Blocks, Body, Coder, Contact, EventsLayout, Layout, Near, Outfit, Presence,
+    SurroundingsLayout,
 };
 
 /// The largest state.
@@ -143,6 +144,30 @@ pub trait Game: Send + Sync + Sized + 'static {
     #[inline(always)]
     fn events(&self) -> Option<EventsLayout> {
         None
+    }
+
+    /// How players block and push each other, if they do. That needs [`Game::surroundings`], and a view server.
+    /// `docs/contact.md` explains it.
+    #[inline(always)]
+    fn contact(&self) -> Option<Contact> {
+        None
+    }
+
+    /// What the engine calls in the place of [`Game::step`], if the game has contact. `step` should then
+    /// call this with [`Near::nobody`].
+    #[inline]
+    fn step_among(&self, state: &mut Self::State, input: &Self::Input, _near: &Near) {
+        self.step(state, input);
+    }
+
+    /// What others' steps know of this player, or `None` while it is not solid. It then meets nobody either.
+    fn body(&self, _state: &Self::State) -> Option<Body> {
+        None
+    }
+
+    /// Whether `other`'s body may be offered to `player`, who may see it. Allies might pass through each other.
+    fn may_touch(&self, _player: &Presence, _other: &Presence) -> bool {
+        true
     }
 
     /// Makes this version's state from one that the earlier `from_version` saved. A player may have

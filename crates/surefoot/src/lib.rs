@@ -17,11 +17,12 @@
 //! | `c` | handing the client to an engine in C or C++ | `c::export_game!` |
 
 pub use surefoot_game::{
-    Appearance, BLOCK_BYTES, Blocks, Coder, Digest, Era, Events, EventsLayout, Field, Game,
-    Identity, Layout, Loaded, MAX_COMMAND_BYTES, MAX_EVENT_BYTES, MAX_FACT_BYTES, MAX_FACT_SLOTS,
-    MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch, Movement, Outfit, Playtest, Pod,
-    Presence, Region, SessionId, Surroundings, SurroundingsLayout, TICK, Tick, Time, WorldTime,
-    Zeroable, assert_deterministic, assert_same_in, bytemuck, decode, fixed, play_script,
+    Appearance, BLOCK_BYTES, Blocks, Body, Coder, Contact, Digest, Era, Events, EventsLayout,
+    Field, Game, Identity, Layout, Loaded, MAX_BODIES, MAX_COMMAND_BYTES, MAX_EVENT_BYTES,
+    MAX_FACT_BYTES, MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch,
+    Movement, Near, NearBody, OfferName, OfferedBody, Outfit, Playtest, Pod, Presence, Region,
+    SessionId, Surroundings, SurroundingsLayout, TICK, Tick, Time, Touch, WorldTime, Zeroable,
+    assert_deterministic, assert_same_in, bytemuck, decode, fixed, play_script,
 };
 
 #[cfg(feature = "c")]

@@ -126,6 +126,17 @@ pub(crate) fn expand(truncated: u64, bits: u32, expected: u64) -> u64 {
     expected.wrapping_add_signed(distance)
 }
 
+/// Maps numbers near zero, of either sign, to small ones.
+#[inline(always)]
+pub(crate) const fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)).cast_unsigned()
+}
+
+#[inline(always)]
+pub(crate) const fn unzigzag(code: u64) -> i64 {
+    ((code >> 1) ^ (code & 1).wrapping_neg()).cast_signed()
+}
+
 /// Copies `from` to the start of `to`, in four pieces that may overlap. From one piece's length to
 /// four, that needs no branch, where `memcpy` would often guess wrong.
 #[inline(always)]

@@ -1,0 +1,129 @@
+//! The bodies that a view server offers one player, how it chooses them, and where a step takes them to be.
+
+use super::plane::Flat;
+use super::{Body, Contact, Fence};
+use crate::fixed::ONE;
+use crate::{SessionId, WorldTime};
+
+/// A view server chooses among so many of the nearest bodies.
+pub const MAX_CANDIDATES: usize = 33;
+
+/// A body is dead-reckoned for so many ticks, and then stands.
+pub(super) const RECKONED_TICKS: i64 = 45;
+/// The same backwards, and in height. A jump that was reckoned further would leave the player's reach.
+const BRIEFLY_RECKONED_TICKS: i64 = 10;
+/// Bodies are ranked by how close they come within so many ticks.
+const RANKED_TICKS: i64 = 35;
+
+/// One saved state of a solid player.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OfferedBody {
+    /// Whose it is.
+    pub session: SessionId,
+    /// The state's.
+    pub time: WorldTime,
+    /// From [`Game::position`](crate::Game::position).
+    pub position_mm: [i64; 3],
+    /// From [`Game::body`](crate::Game::body).
+    pub body: Body,
+}
+
+/// The bodies that one player might touch soon.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Offer {
+    /// The player itself, as the view server had it. Compare a shove with this, and not with the present
+    /// position, to judge it as of the moment that it was made.
+    pub own: OfferedBody,
+    /// At most [`MAX_BODIES`](super::MAX_BODIES), in order of ID.
+    pub bodies: Vec<OfferedBody>,
+    /// If others had to be left out.
+    pub fence: Option<Fence>,
+}
+
+pub(super) fn ticks_between(earlier: WorldTime, later: WorldTime) -> i64 {
+    later.0.wrapping_sub(earlier.0).cast_signed()
+}
+
+impl OfferedBody {
+    /// Where it is at `time`, if it has gone straight on.
+    #[inline]
+    pub fn reckoned_mm(&self, time: WorldTime) -> [i64; 3] {
+        let ticks = ticks_between(self.time, time).max(-BRIEFLY_RECKONED_TICKS);
+        let most = [RECKONED_TICKS, BRIEFLY_RECKONED_TICKS, RECKONED_TICKS];
+        let way = |axis: usize| i64::from(self.body.velocity_mm[axis]) * ticks.min(most[axis]);
+        std::array::from_fn(|axis| self.position_mm[axis].saturating_add(way(axis)))
+    }
+
+    #[inline]
+    pub(super) fn velocity(&self) -> Flat {
+        Flat::of(self.body.velocity_mm.map(i64::from))
+    }
+
+    /// How far it is above or below the heights at which it could touch `other`.
+    pub(super) fn clearance_mm(&self, contact: &Contact, other: &OfferedBody) -> i64 {
+        let apart = self.position_mm[1].abs_diff(other.position_mm[1]).min(u32::MAX.into());
+        apart.saturating_sub(contact.height_mm.into()) as i64
+    }
+}
+
+impl Offer {
+    /// Fills the slots from the `nearest` bodies within reach that the player may touch, and fences off the
+    /// rest. There must be [`MAX_CANDIDATES`] of them, or else all. They are left in any order.
+    pub fn choose(contact: &Contact, own: OfferedBody, nearest: &mut [OfferedBody]) -> Offer {
+        let (mut chosen, mut fence) = (&mut *nearest, None);
+        if chosen.len() > contact.slots {
+            let mut ranks = [(0, 0); MAX_CANDIDATES];
+            let ranks = &mut ranks[..nearest.len().min(MAX_CANDIDATES)];
+            for (at, (rank, body)) in ranks.iter_mut().zip(&*nearest).enumerate() {
+                *rank = (rank_of(contact, &own, body), at);
+            }
+            ranks.select_nth_unstable(contact.slots);
+            // In this order, no swap moves a body that a later one needs.
+            ranks[..contact.slots].sort_unstable_by_key(|(_, at)| *at);
+            (0..contact.slots).for_each(|to| nearest.swap(to, ranks[to].1));
+            fence = Some(Fence::around(contact, &own, nearest));
+            chosen = &mut nearest[..contact.slots];
+        }
+        chosen.sort_unstable_by_key(|it| it.session);
+        Offer { own, bodies: chosen.to_vec(), fence }
+    }
+
+    /// Where a player at `position_mm` takes one of its bodies to be. That is dead-reckoned, but one that
+    /// was coming at the player stops where it meets it, as its own step will have made it.
+    #[inline]
+    pub(super) fn place(
+        &self,
+        other: &OfferedBody,
+        width: i64,
+        (position_mm, time): ([i64; 3], WorldTime),
+    ) -> [i64; 3] {
+        let mut place = other.reckoned_mm(time);
+        let (start, velocity) = (Flat::between(position_mm, other.position_mm), other.velocity());
+        if time <= other.time || start.dot(velocity) >= 0 {
+            return place;
+        }
+        let way = Flat::between(other.position_mm, place);
+        let Some(share) = start.first_touch(way, width) else { return place };
+        // Where it was from the player, at the earlier of their two states.
+        let then = self.own.time.min(other.time);
+        let own_way =
+            self.own.velocity() * ticks_between(then, self.own.time).clamp(0, RECKONED_TICKS);
+        let earlier = Flat::between(self.own.position_mm, other.reckoned_mm(then)) + own_way;
+        if velocity.dot(earlier) < 0 && earlier.first_touch(start + way - earlier, width).is_some()
+        {
+            let Flat(x, z) = way.scaled(share, ONE);
+            place[0] = other.position_mm[0].saturating_add(x);
+            place[2] = other.position_mm[2].saturating_add(z);
+        }
+        place
+    }
+}
+
+/// The lower, the more it matters: its closest approach, and a little of its present distance.
+fn rank_of(contact: &Contact, own: &OfferedBody, other: &OfferedBody) -> i64 {
+    let offset = Flat::between(own.position_mm, other.reckoned_mm(own.time));
+    let way = (other.velocity() - own.velocity()) * RANKED_TICKS;
+    let share = (-offset.dot(way) * ONE / way.dot(way).max(1)).clamp(0, ONE);
+    let closest = (offset + way.scaled(share, ONE)).length().max(contact.core_mm.into());
+    closest + offset.length() * 3 / 10 + own.clearance_mm(contact, other)
+}
