@@ -75,3 +75,23 @@ in which it takes over a shard whose steps it replays alike, just before the ver
 Only a follower that ran every step could prevent these, and that is the cost that deferring them saves.
 
 Such a build must now [be admitted](../bugs/odd-leader.md) by an operator. And [a verdict can no longer be lost](../bugs/verdict-told-once.md) on its way.
+
+## Half a digest, and the whole one again
+
+`3473e702` [logged 16 bits a step](compact-packets.md#half-a-digest-in-the-log), to save bytes. A replay that was wrong only in a player's last step then passed once in 65,536, and the promises were reworded to say so. The log has `5205a21d`'s format again, with 32 bits.
+
+We looked for a code that is as strong with fewer bits. All were judged on paper.
+
+| Option | Bytes to a follower, for an entry of *n* players | Why not |
+| --- | --- | --- |
+| 16 bits each, and a sum of the entry's high halves | 2*n* + 2 | The sum needs every member's digest. One player whose replay fails leaves the others with 16 bits, and a build with other rules is just when some replays fail. To refuse them all would break S12 |
+| 16 bits each, and a running sum for the shard | 2*n* + 2 | The same, with the whole shard as the entry. A wrong sum does not say whose state is wrong either |
+| 16 bits each, and *k* Reed-Solomon symbols | 2*n* + 2*k* | It is as strong only while fewer than *k* replays fail. All *n* may |
+| A digest that is chained over a player's steps | 2*n* | It strengthens the earlier steps. The last is still in only one check |
+| One half to each follower | 2*n* | A step is committed once one follower has it |
+| The high half follows with the next step | 2*n* | The step has been shown by then |
+| **32 bits for each player's last step in an entry** | 4*n* | Chosen |
+
+So 32 bits are the least that gives each player a verdict of its own, whatever the others' replays do. They cost 4 bytes an input, to the two followers together. At a round trip of zero that makes about 61 bytes where halves had 57, or 0.72 of `5205a21d`'s where the aim is 0.65.
+
+Disks [thin their logs](thinned-journal.md) again, or they would write a third more than at `5205a21d`. That took 2% of a worker's time, so the disk's thread now does it.

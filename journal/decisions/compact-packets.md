@@ -87,6 +87,8 @@ We thought of putting the digest into the associated data, where it would cost n
 
 ## Half a digest in the log
 
+**This was taken back,** since it made S10 weaker: see [the whole digest again](checked-replays.md#half-a-digest-and-the-whole-one-again). The figures above for followers and disks are with halves.
+
 Any entry may be the last that a successor finds, so [every step needs a check](checked-replays.md), and it must say whose state is wrong.
 
 | Option | Bytes to two followers | Why not |

@@ -47,11 +47,13 @@ pub struct Draft {
     pub batch: Batch,
     /// The holes in the snapshots of these ops, counted from each snapshot's start.
     holes: Vec<(usize, Vec<Hole>)>,
+    /// Shortens the batch's appends. That takes 2% of a worker's time, so it too is left to the disk's thread.
+    pub thin: Option<fn(&mut Batch)>,
 }
 
 impl From<Batch> for Draft {
     fn from(batch: Batch) -> Draft {
-        Draft { batch, holes: Vec::new() }
+        Draft { batch, holes: Vec::new(), thin: None }
     }
 }
 
@@ -82,7 +84,10 @@ impl Draft {
 
     /// Writes what is missing.
     pub fn finish(self) -> Batch {
-        let Draft { mut batch, holes } = self;
+        let Draft { mut batch, holes, thin } = self;
+        if let Some(thin) = thin {
+            thin(&mut batch);
+        }
         for (nth, holes) in holes {
             let is_aside = matches!(batch.ops[nth], Op::SetAside { .. });
             let range = batch.ops[nth].bytes_mut().expect("an op with holes has bytes");

@@ -1,16 +1,25 @@
-use std::collections::BTreeMap;
+use std::cell::Cell;
 use std::num::NonZeroU8;
 
 use surefoot_game::fixed::{Rng, mix};
-use surefoot_wire::codec::Writer;
+use surefoot_wire::ShardId;
 use surefoot_wire::digest::StateDigest;
 
 use super::*;
+use crate::disk::{Batch, Op};
+use crate::game::guard::Guard;
+use crate::incident::Cause;
+use crate::replica::replay::replay_with;
 use crate::state::input_batch::{InputBatch, Step};
 use crate::state::packing::pack_state;
-use crate::state::thinning::restore;
+use crate::state::thinning::{restore, thin};
 
 const SLOTS: u16 = 300;
+
+thread_local! {
+    /// A step that should give the first of these gives the second, as in a build with other rules.
+    static ODD_STEP: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
+}
 
 /// A game whose state is a hash of its inputs, in order.
 struct Hasher;
@@ -30,6 +39,7 @@ impl Game for Hasher {
     }
     fn step(&self, state: &mut u64, input: &u16) {
         *state = mix(*state ^ u64::from(*input));
+        *state = ODD_STEP.get().filter(|it| it.0 == *state).map_or(*state, |it| it.1);
     }
     fn filler(&self, state: &u64) -> u16 {
         *state as u16
@@ -50,10 +60,6 @@ struct Pair {
     rng: Rng,
     /// All that has been sent.
     log: Vec<u8>,
-    /// The same without the digests of an earlier build's batches.
-    thinned: Vec<u8>,
-    /// The last of each slot in the batch.
-    digests: BTreeMap<u16, StateDigest>,
 }
 
 impl Pair {
@@ -65,8 +71,6 @@ impl Pair {
             follower,
             is_earlier_build: false,
             log: Vec::new(),
-            thinned: Vec::new(),
-            digests: BTreeMap::new(),
             rng,
         };
         (0..SLOTS).for_each(|slot| pair.enter(Slot(slot)));
@@ -74,19 +78,11 @@ impl Pair {
     }
 
     fn send(&mut self, entry: &Entry<Hasher>) {
-        let (mut log, digests) = (Vec::new(), std::mem::take(&mut self.digests));
-        if self.is_earlier_build && !self.batch.is_empty() {
-            let batch = self.batch.pack(&mut self.leader.last_inputs);
-            log.put_varint((batch.count as u64) << 2);
-            log.put(batch.runs());
-            self.thinned.extend(log.iter().chain(&[0]));
-            log.put_list(&Vec::from_iter(digests.into_values()), |log, it| log.put_u32(it.0));
-        } else if !self.batch.is_empty() {
+        let mut log = Vec::new();
+        if !self.batch.is_empty() {
             Entry::<Hasher>::Inputs(self.batch.pack(&mut self.leader.last_inputs)).write(&mut log);
-            self.thinned.extend(&log);
         }
         entry.write(&mut log);
-        entry.write(&mut self.thinned);
         self.log.extend(&log);
         let mut log = Reader::new(&log);
         while !log.is_empty() {
@@ -127,7 +123,6 @@ impl Pair {
             self.send(&Entry::Fillers(slot, NonZeroU8::MIN, step));
         } else {
             self.batch.push(slot, step);
-            self.digests.insert(slot.0, step.digest);
         }
     }
 
@@ -161,14 +156,9 @@ impl Pair {
         let mut heir = SessionTable::<Hasher>::read(&mut Reader::new(&snapshot), 1, None).unwrap();
         for slot in 0..SLOTS {
             let session = heir.get_mut(Slot(slot)).unwrap();
-            let [mut before, mut state] = [session.state; 2];
-            for input in session.deferred() {
-                before = state;
-                Hasher.step(&mut state, input);
-            }
-            let digests = |states: [u64; 2]| states.map(|it| StateDigest::of(&it.to_ne_bytes()));
-            assert!(session.is_end_of_replay(digests([before, state])), "slot {slot}");
-            assert!(!session.is_end_of_replay(digests([before ^ 1, state ^ 1])), "slot {slot}");
+            let mut state = session.state;
+            session.deferred().iter().for_each(|input| Hasher.step(&mut state, input));
+            assert!(session.is_leaders(&state), "slot {slot}");
             session.set_state(state);
         }
         assert!(self.leader.draft(&mut expected).is_empty());
@@ -222,23 +212,51 @@ fn a_batch_that_names_an_empty_slot_is_refused_whole() {
     pair.assert_a_takeover_would_match();
 }
 
+/// It is written for two shards, after a checkpoint, so that the second has to move up.
+fn thinned(log: &[u8]) -> Vec<u8> {
+    let append = |nth| Op::Append {
+        shard: ShardId(nth as u16),
+        bytes: 3 + nth * log.len()..3 + (nth + 1) * log.len(),
+    };
+    let ops = vec![Op::Checkpoint { shard: ShardId(0), bytes: 0..3 }, append(0), append(1)];
+    let mut batch = Batch { ops, bytes: [&[7; 3], log, log].concat(), ..Batch::default() };
+    thin::<Hasher>(&mut batch);
+    let Batch { ops, bytes, .. } = &mut batch;
+    let parts = Vec::from_iter(ops.iter_mut().flat_map(Op::bytes_mut).map(|it| &bytes[it.clone()]));
+    assert!(parts[0] == [7; 3] && parts[1] == parts[2] && parts.concat() == *bytes);
+    parts[1].to_vec()
+}
+
 #[test]
-fn an_earlier_builds_thinned_log_gives_the_same_replica_and_has_the_same_offsets() {
-    let mut pair = Pair::new(3);
-    for _ in 0..30 {
-        pair.is_earlier_build = true;
+fn a_replay_that_differs_only_in_its_last_step_fails_though_half_of_the_digest_is_alike() {
+    let mut pair = Pair::new(1);
+    for _ in 0..3 {
+        pair.step(Slot(1), false);
+        pair.record(&Entry::Clock(1));
+    }
+    pair.follower.catch_up();
+    let (session, guard) = (pair.follower.get(Slot(1)).unwrap(), Guard::new(2));
+    let last = pair.leader.get(Slot(1)).unwrap().state;
+    assert_eq!(replay_with(&Hasher, &guard, session).ok(), Some(last));
+    let digest = |state: u64| StateDigest::of(&state.to_ne_bytes()).0;
+    for alike in [0x0000_ffff, 0xffff_0000] {
+        let is_alike = |it: &u64| (digest(*it) ^ digest(last)) & alike == 0;
+        let wrong = (1..).map(mix).find(is_alike).unwrap();
+        ODD_STEP.set(Some((last, wrong)));
+        let replayed = replay_with(&Hasher, &guard, session).map_err(|it| it.cause);
+        assert_eq!(replayed, Err(Cause::Mismatch), "{alike:#x}");
+    }
+}
+
+#[test]
+fn a_thinned_log_gives_the_same_replica_after_each_write_and_has_the_same_offsets() {
+    let (mut pair, mut disk, mut written) = (Pair::new(3), Vec::new(), 0);
+    for _ in 0..60 {
         (0..20_000 >> pair.rng.between(0, 10)).for_each(|_| pair.do_anything());
         pair.record(&Entry::Clock(1));
-        // Each write's last step of a session kept its digest.
-        let (thinned, whole) = (pair.thinned.len(), pair.log.len());
-        (0..SLOTS).for_each(|slot| pair.step(Slot(slot), false));
-        pair.record(&Entry::Clock(1));
-        pair.thinned.splice(thinned.., pair.log[whole..].iter().copied());
-        pair.is_earlier_build = false;
-        (0..SLOTS / 2).for_each(|slot| pair.step(Slot(slot), false));
-        pair.record(&Entry::Clock(1));
-        let (restored, exact_from) = restore::<Hasher>(&pair.thinned);
-        assert!(exact_from <= whole && restored[exact_from..] == pair.log[exact_from..]);
+        disk.extend(thinned(&pair.log[std::mem::replace(&mut written, pair.log.len())..]));
+        let (restored, exact_from) = restore::<Hasher>(&disk);
+        assert!(restored[exact_from..] == pair.log[exact_from..]);
         let mut entries = Reader::new(&restored);
         pair.follower = SessionTable::new();
         while let Some(entry) = Entry::read(&mut entries) {
@@ -246,25 +264,7 @@ fn an_earlier_builds_thinned_log_gives_the_same_replica_and_has_the_same_offsets
         }
         pair.assert_a_takeover_would_match();
     }
-    assert!(pair.thinned.len() < pair.log.len() * 3 / 4);
-}
-
-/// A replay that goes wrong in any step fails by both halves, and in the last step by one.
-#[test]
-fn a_follower_holds_a_half_of_each_of_the_last_two_digests() {
-    let mut pair = Pair::new(1);
-    let digests = [(); 3].map(|()| {
-        pair.step(Slot(1), false);
-        pair.record(&Entry::Clock(1));
-        pair.leader.get(Slot(1)).unwrap().digest
-    });
-    let [_, before, last] = digests;
-    let session = pair.follower.get_mut(Slot(1)).unwrap();
-    assert!(session.is_end_of_replay([before, last]));
-    for flipped in (0..16).map(|bit| move |it: StateDigest| StateDigest(it.0 ^ 1 << bit)) {
-        assert!(!session.is_end_of_replay([flipped(before), last]));
-        assert!(!session.is_end_of_replay([before, flipped(last)]));
-    }
+    assert!(disk.len() < written * 3 / 4, "{} of {written} bytes", disk.len());
 }
 
 #[test]
