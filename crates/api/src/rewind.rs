@@ -121,6 +121,7 @@ impl From<RewoundPlayer> for Placed {
                 appearance,
                 outfit,
                 visibility,
+                body: None,
             };
         Placed { position_mm, before: presence(before), after: after.map(presence) }
     }

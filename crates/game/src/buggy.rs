@@ -168,6 +168,14 @@ impl<G: Game> Game for Buggy<G> {
         self.0.may_touch(player, other)
     }
 
+    fn riding(&self) -> Option<crate::Riding> {
+        self.0.riding()
+    }
+
+    fn seat(&self, state: &G::State) -> Option<crate::Seat> {
+        self.0.seat(state)
+    }
+
     fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
         self.0.migrate_fact(from, old)
     }

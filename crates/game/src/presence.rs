@@ -3,7 +3,7 @@
 use bytemuck::bytes_of;
 use serde::{Deserialize, Serialize};
 
-use crate::{Game, SessionId, Tick};
+use crate::{Body, Game, Seat, SessionId, Tick};
 
 /// What other players are shown of a player besides its position, packed as the game likes.
 pub type Appearance = [u8; 8];
@@ -34,23 +34,30 @@ pub struct Presence {
     pub position_mm: [i64; 3],
     /// From [`Game::appearance`].
     pub appearance: Appearance,
-    /// From [`Game::outfit`].
+    /// From [`Game::outfit`], with any [`Seat`].
     pub outfit: Outfit,
     /// From [`Game::visibility`]. No client is ever sent it.
     pub visibility: u64,
+    /// From [`Game::body`], in a game with contact. Only offers have it.
+    pub body: Option<Body>,
 }
 
 impl Presence {
     /// Asks the game.
     #[inline]
     pub fn of<G: Game>(game: &G, session: SessionId, tick: Tick, state: &G::State) -> Presence {
+        let mut outfit = game.outfit(state);
+        if game.riding().is_some() {
+            Seat::write(game.seat(state), &mut outfit);
+        }
         Presence {
             session,
             tick: game.surroundings().map_or(tick, |it| Tick(it.time(bytes_of(state)).0)),
             position_mm: game.position(state),
             appearance: game.appearance(state),
-            outfit: game.outfit(state),
+            outfit,
             visibility: game.visibility(state),
+            body: game.contact().and_then(|_| game.body(state)),
         }
     }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
 use crate::{
-    Appearance, Blocks, Body, Coder, Contact, EventsLayout, Layout, Near, Outfit, Presence,
-    SurroundingsLayout,
+    Appearance, Blocks, Body, Coder, Contact, EventsLayout, Layout, Near, Outfit, Presence, Riding,
+    Seat, SurroundingsLayout,
 };
 
 /// The largest state.
@@ -168,6 +168,18 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Whether `other`'s body may be offered to `player`, who may see it. Allies might pass through each other.
     fn may_touch(&self, _player: &Presence, _other: &Presence) -> bool {
         true
+    }
+
+    /// How players carry each other, if they do. The last 15 bytes of every outfit are then the engine's.
+    /// `docs/riding.md` explains it.
+    #[inline(always)]
+    fn riding(&self) -> Option<Riding> {
+        None
+    }
+
+    /// Where the player rides, in a game with [`Game::riding`]. Views and rewinds show it there.
+    fn seat(&self, _state: &Self::State) -> Option<Seat> {
+        None
     }
 
     /// Makes this version's state from one that the earlier `from_version` saved. A player may have

@@ -21,8 +21,8 @@ pub use surefoot_game::{
     Field, Game, Identity, Layout, Loaded, MAX_BODIES, MAX_COMMAND_BYTES, MAX_EVENT_BYTES,
     MAX_FACT_BYTES, MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch,
     Movement, Near, NearBody, OfferName, OfferedBody, Outfit, Playtest, Pod, Presence, Region,
-    SessionId, Surroundings, SurroundingsLayout, TICK, Tick, Time, Touch, WorldTime, Zeroable,
-    assert_deterministic, assert_same_in, bytemuck, decode, fixed, play_script,
+    Riding, Seat, SessionId, Surroundings, SurroundingsLayout, TICK, Tick, Time, Touch, WorldTime,
+    Zeroable, assert_deterministic, assert_same_in, bytemuck, decode, fixed, play_script,
 };
 
 #[cfg(feature = "c")]

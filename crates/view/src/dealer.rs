@@ -9,7 +9,7 @@ use surefoot_wire::view::Range;
 
 use crate::division::least_tile_in_range;
 use crate::history::LONGEST_GAP;
-use crate::{Crossings, Part, ShardRead, ViewServer, divide};
+use crate::{Crossings, Intake, Part, ShardRead, ViewServer, divide};
 
 /// Call [`Dealer::deal`] for each round, and [`Dealer::note_taken`] for each frame that is sent.
 pub struct Dealer {
@@ -45,6 +45,11 @@ impl Dealer {
         }
         self.round = shards.into_iter().map(Arc::new).collect();
         parts
+    }
+
+    /// Judges offers by the last round, which was dealt among `views`.
+    pub fn intake(&self, views: &[ViewServer]) -> Intake {
+        Intake::new(self.range, views.into(), self.round.clone())
     }
 
     /// The frame of the last round is on its way to `view`.

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::{Outfit, Presence, SessionId, Tick, WorldTime};
-use surefoot_wire::codec::{Reader, Writer, without_trailing_zeros};
+use surefoot_game::{Body, Outfit, Presence, SessionId, Tick, WorldTime};
+use surefoot_wire::codec::{Reader, Writer, unzigzag, without_trailing_zeros, zigzag};
 use surefoot_wire::view::{Range, put_position, read_position};
 use surefoot_wire::{Key, Rejected, ShardId};
 
@@ -11,7 +11,9 @@ use crate::division::Division;
 use crate::{Revision, ViewServer};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
+/// It shares a byte with the length of the outfit, so that a game without contact pays nothing.
+const HAS_BODY: u8 = 0x80;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +22,8 @@ pub struct Member {
     pub presence: Presence,
     /// Its view key. Only a server whose tile it is in, or just outside, is given that and can serve it.
     pub key: Option<Key>,
+    /// That of its part, by which its offers find its owner.
+    pub shard: ShardId,
 }
 
 /// All of one shard's players who are in a view server's tiles, or in range of them.
@@ -73,12 +77,12 @@ pub fn divide(range: Range, views: &[ViewServer], shards: &[ShardRead]) -> Vec<V
         Part { shard: *shard, read_at: *read_at, members: Vec::new(), times, crossings: None }
     };
     let mut parts = vec![Vec::from_iter(shards.iter().map(empty)); views.len()];
-    for (index, (.., players)) in shards.iter().enumerate() {
+    for (index, (shard, _, players)) in shards.iter().enumerate() {
         for &(presence, key) in players {
             let hosts = division.hosts(presence.position_mm);
             for view in division.onlookers(presence.position_mm) {
                 let key = hosts.contains(&Some(view)).then_some(key);
-                parts[view][index].members.push(Member { presence, key });
+                parts[view][index].members.push(Member { presence, key, shard: *shard });
             }
         }
     }
@@ -98,7 +102,7 @@ impl Frame {
         out.put_list(&self.parts, |out, part| {
             out.put_u16(part.shard.0);
             out.put_varint(part.read_at.0);
-            out.put_list(&part.members, |out, Member { presence, key }| {
+            out.put_list(&part.members, |out, Member { presence, key, .. }| {
                 put_presence(out, presence);
                 out.put_option(*key, |out, key| out.put(&key.0));
             });
@@ -121,9 +125,9 @@ impl Frame {
         if reader.u8()? != FORMAT {
             return Err(Rejected::Malformed);
         }
-        let member = |it: &mut Reader| {
+        let member = |it: &mut Reader, shard| {
             let presence = read_presence(it)?;
-            Ok(Member { presence, key: it.option(|it| it.array().map(Key))? })
+            Ok(Member { presence, key: it.option(|it| it.array().map(Key))?, shard })
         };
         let crossings = |it: &mut Reader| {
             let since = WorldTime(it.varint()?);
@@ -142,10 +146,11 @@ impl Frame {
                 })
             })?,
             parts: reader.list(|it| {
+                let shard = ShardId(it.u16()?);
                 Ok(Part {
-                    shard: ShardId(it.u16()?),
+                    shard,
                     read_at: WorldTime(it.varint()?),
-                    members: it.list(member)?,
+                    members: it.list(|it| member(it, shard))?,
                     times: it.list(|it| Ok((Tick(it.varint()?), it.varint()?)))?,
                     crossings: it.option(crossings)?,
                 })
@@ -162,23 +167,39 @@ fn put_presence(out: &mut Vec<u8>, presence: &Presence) {
     out.put(&presence.appearance);
     // Most games have none, and the search for its end is slow.
     let has_outfit = presence.outfit != Outfit::default();
-    out.put_blob(if has_outfit { without_trailing_zeros(&presence.outfit) } else { &[] });
+    let outfit = if has_outfit { without_trailing_zeros(&presence.outfit) } else { &[] };
+    out.put_u8(outfit.len() as u8 + HAS_BODY * u8::from(presence.body.is_some()));
+    out.put(outfit);
+    if let Some(Body { velocity_mm, data }) = &presence.body {
+        velocity_mm.iter().for_each(|speed| out.put_varint(zigzag((*speed).into())));
+        out.put_blob(without_trailing_zeros(data));
+    }
     out.put_varint(presence.visibility);
 }
 
 fn read_presence(reader: &mut Reader) -> Result<Presence, Rejected> {
+    let (session, tick) = (SessionId(reader.u64()?), Tick(reader.varint()?));
+    let (position_mm, appearance, head) = (read_position(reader)?, reader.array()?, reader.u8()?);
+    let outfit = padded(reader.bytes((head % HAS_BODY).into())?)?;
+    let body = (head >= HAS_BODY).then(|| read_body(reader)).transpose()?;
     Ok(Presence {
-        session: SessionId(reader.u64()?),
-        tick: Tick(reader.varint()?),
-        position_mm: read_position(reader)?,
-        appearance: reader.array()?,
-        outfit: read_outfit(reader)?,
+        session,
+        tick,
+        position_mm,
+        appearance,
+        outfit,
         visibility: reader.varint()?,
+        body,
     })
 }
 
-fn read_outfit(reader: &mut Reader) -> Result<Outfit, Rejected> {
-    let (sent, mut outfit) = (reader.blob()?, Outfit::default());
-    outfit.get_mut(..sent.len()).ok_or(Rejected::Malformed)?.copy_from_slice(sent);
-    Ok(outfit)
+fn read_body(reader: &mut Reader) -> Result<Body, Rejected> {
+    let mut speed = || reader.varint::<u16>().map(|it| unzigzag(it.into()) as i16);
+    Ok(Body { velocity_mm: [speed()?, speed()?, speed()?], data: padded(reader.blob()?)? })
+}
+
+fn padded<const N: usize>(sent: &[u8]) -> Result<[u8; N], Rejected> {
+    let mut whole = [0; N];
+    whole.get_mut(..sent.len()).ok_or(Rejected::Malformed)?.copy_from_slice(sent);
+    Ok(whole)
 }

@@ -14,6 +14,7 @@ mod division;
 mod figures;
 mod frame;
 mod history;
+mod offers;
 mod snapshot;
 mod stream;
 mod watchers;
@@ -27,6 +28,7 @@ pub use figures::{
 };
 pub use frame::{Crossings, Frame, Member, Part, ShardRead, divide};
 pub use history::{History, Missing, Placed, Question, Rewound};
+pub use offers::{Intake, OfferDrop, OfferDrops, OfferSettings, Offerer};
 pub use snapshot::Snapshot;
 pub use watchers::{Count, Counters, Kind, MAX_NEAREST, MIN_BYTES_PER_S, Settings, Watchers};
 pub use world::World;

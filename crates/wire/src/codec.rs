@@ -128,12 +128,13 @@ pub(crate) fn expand(truncated: u64, bits: u32, expected: u64) -> u64 {
 
 /// Maps numbers near zero, of either sign, to small ones.
 #[inline(always)]
-pub(crate) const fn zigzag(value: i64) -> u64 {
+pub const fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)).cast_unsigned()
 }
 
+/// Undoes [`zigzag`].
 #[inline(always)]
-pub(crate) const fn unzigzag(code: u64) -> i64 {
+pub const fn unzigzag(code: u64) -> i64 {
     ((code >> 1) ^ (code & 1).wrapping_neg()).cast_signed()
 }
 

@@ -72,10 +72,11 @@ impl Offer {
     pub fn choose(contact: &Contact, own: OfferedBody, nearest: &mut [OfferedBody]) -> Offer {
         let (mut chosen, mut fence) = (&mut *nearest, None);
         if chosen.len() > contact.slots {
-            let mut ranks = [(0, 0); MAX_CANDIDATES];
+            let mut ranks = [((0, SessionId(0)), 0); MAX_CANDIDATES];
             let ranks = &mut ranks[..nearest.len().min(MAX_CANDIDATES)];
             for (at, (rank, body)) in ranks.iter_mut().zip(&*nearest).enumerate() {
-                *rank = (rank_of(contact, &own, body), at);
+                // A tie goes by ID, so that the order of a search makes no difference.
+                *rank = ((rank_of(contact, &own, body), body.session), at);
             }
             ranks.select_nth_unstable(contact.slots);
             // In this order, no swap moves a body that a later one needs.

@@ -35,8 +35,8 @@ pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
         tick: Tick(time.0),
         position_mm,
         appearance,
-        outfit: <_>::default(),
         visibility,
+        ..Presence::default()
     };
     let list = FigureList { source, time, figures: figures.into_iter().map(presence).collect() };
     let world_time = WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?);

@@ -66,8 +66,8 @@ fn read_list(reader: &mut Reader) -> Result<(Duration, FigureList, Vec<SessionId
             tick: Tick(time.0),
             position_mm: read_position(it)?,
             appearance: it.array()?,
-            outfit: <_>::default(),
             visibility: it.varint()?,
+            ..Presence::default()
         })
     })?;
     let elsewhere = reader.list(|it| it.varint().map(SessionId))?;

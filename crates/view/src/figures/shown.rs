@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use surefoot_game::{SessionId, Time};
+use surefoot_wire::ShardId;
 
 use super::{FigureList, FigureNews, LIST_LIFE};
 use crate::{Member, Snapshot};
@@ -55,7 +56,7 @@ impl Figures {
         let mut members = Vec::with_capacity(unplaced.len());
         for (_, list, elsewhere) in lists {
             let here = list.figures.iter().filter(|it| unplaced.remove(&it.session));
-            members.extend(here.map(|&presence| Member { presence, key: None }));
+            members.extend(here.map(|&presence| Member { presence, key: None, shard: ShardId(0) }));
             elsewhere.iter().for_each(|id| _ = unplaced.remove(id));
         }
         Snapshot::new(

@@ -93,6 +93,7 @@ impl Herd {
             position_mm: [x + along(cos), y, z + along(sin)],
             appearance: mix(id ^ time.0).to_le_bytes(),
             outfit: <_>::default(),
+            body: None,
             visibility: if id.is_multiple_of(4) { pasture.visibility } else { 0 },
         })
     }

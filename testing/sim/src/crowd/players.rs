@@ -82,6 +82,7 @@ impl Players {
             position_mm: [place(0, cos(turn)), (luck(30) % 900) as i64, place(24, sin(turn))],
             appearance: heading.to_le_bytes(),
             outfit,
+            body: None,
             visibility,
         }
     }

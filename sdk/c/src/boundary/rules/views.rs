@@ -25,7 +25,7 @@ pub struct SurefootPresence {
 impl From<&Presence> for SurefootPresence {
     #[inline]
     fn from(
-        &Presence { session, tick, position_mm, appearance, outfit, visibility }: &Presence,
+        &Presence { session, tick, position_mm, appearance, outfit, visibility, .. }: &Presence,
     ) -> Self {
         SurefootPresence {
             session: session.0,
