@@ -16,7 +16,7 @@ pub enum Event<'a> {
     /// A login succeeded. This can recur: the client logs in again after a long outage.
     Joined,
     /// The client adopted a newer saved state, and replayed its later inputs on top.
-    /// `corrected` is whether that changed any byte of what it had predicted, outside its surroundings.
+    /// `corrected` is whether that changed any byte of what it had predicted, outside its surroundings and its `Touch`.
     Confirmed { tick: Tick, corrected: bool },
     /// An operator accepted a loss, restored a backup or old disks, or emptied the cluster.
     /// The state at `resumed` may not follow

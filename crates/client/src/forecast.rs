@@ -3,7 +3,7 @@
 //! A forecast may be false, so it never enters the prediction. It only says when to wait for a state.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Game, SurroundingsLayout, Tick};
+use surefoot_game::{Game, Knowledge, Offers, SurroundingsLayout, Tick};
 use surefoot_wire::notice::Forecast;
 
 /// The latest forecast that came before it would have changed the prediction.
@@ -36,7 +36,7 @@ impl TimelyForecast {
     #[inline]
     pub fn changes_step<G: Game>(
         &self,
-        (game, layout): (&G, SurroundingsLayout),
+        (game, layout, offers): (&G, SurroundingsLayout, &Offers),
         confirmed: Tick,
         (predicted, input): (&G::State, &G::Input),
     ) -> bool {
@@ -45,8 +45,8 @@ impl TimelyForecast {
         }
         let (mut plain, mut foreseen) = (*predicted, *predicted);
         layout.assume_facts(bytes_of_mut(&mut foreseen), self.forecast.tick, &self.forecast.facts);
-        game.step(&mut plain, input);
-        game.step(&mut foreseen, input);
+        offers.step(game, &mut plain, input, Knowledge::Named);
+        offers.step(game, &mut foreseen, input, Knowledge::Named);
         layout.differ_elsewhere(bytes_of(&plain), bytes_of(&foreseen))
     }
 }

@@ -19,6 +19,10 @@ pub enum Count {
     Commands,
     /// States encrypted for clients.
     Replies,
+    /// Offers of bodies logged, as leader.
+    Offers,
+    /// Offers of bodies that were stale, said nothing, or were for a player whom the worker could not serve.
+    OffersDropped,
     /// Logins accepted.
     Logins,
     /// Logins refused, with the reason given to the client.

@@ -3,16 +3,18 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::Tick;
+use surefoot_game::{DatedOffer, SessionId, Tick};
 
 use crate::address::AddressTag;
 use crate::cipher::RANDOM_NONCE_BYTES;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
-use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot, TimeRate};
+use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot, TimeRate, offer};
 
 /// So many of a client's packets lost in a row draw a [`Notice::Burst`].
 pub const BURST_PACKETS: u32 = 3;
+
+const OFFER: u8 = 9;
 
 /// Where a shard's replicas take players' packets.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub enum Notice {
     /// The owner has slowed its players' time, and cannot say so in a State: it saves none just now, or does
     /// not hear this client. Its epoch and packet number put such news in order.
     Stalled(TimeRate, (Epoch, u32)),
+    /// The bodies around the player, as the owner has logged them. The player's own has the ID 0.
+    Offer(Box<DatedOffer>),
 }
 
 /// A warning that facts may have changed. It confirms nothing, and may be false.
@@ -91,6 +95,18 @@ impl Notice {
         self.encrypt(key, unique, out);
     }
 
+    /// Appends the packet of a [`Notice::Offer`], which is this session's.
+    pub fn write_offer(
+        (session, dated): (SessionId, &DatedOffer),
+        key: &Key,
+        entropy: &mut Entropy,
+        out: &mut Vec<u8>,
+    ) {
+        let start = out.len();
+        out.put_u8(Kind::Notice as u8);
+        key.encrypt_with(entropy.bytes(), out, start, |out| put_offer(out, session, dated));
+    }
+
     /// The number of the packet that a notice answers. For one that came unasked, it is random.
     pub fn answered_number(packet: &[u8]) -> Result<u32, Rejected> {
         let reader = &mut Reader::new(packet);
@@ -124,6 +140,7 @@ impl Notice {
                 [epoch.0, *number].into_iter().for_each(|it| out.put_varint(it));
             }
             Notice::Patching => out.put_u8(8),
+            Notice::Offer(dated) => put_offer(out, SessionId(0), dated),
             Notice::Quarantined => out.put_u8(16),
         });
     }
@@ -145,10 +162,16 @@ impl Notice {
                 Ok(Notice::Stalled(TimeRate::read(body)?, (Epoch(body.varint()?), body.varint()?)))
             }
             8 => Ok(Notice::Patching),
+            OFFER => Ok(Notice::Offer(offer::read_dated(body, SessionId(0))?.into())),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }
     }
+}
+
+fn put_offer(out: &mut Vec<u8>, session: SessionId, dated: &DatedOffer) {
+    out.put_u8(OFFER);
+    offer::write_dated(out, session, dated);
 }
 
 impl Reset {

@@ -1,6 +1,6 @@
 //! What only the lab calls, to run thousands of clients and to cheat with some.
 
-use surefoot_game::{Game, Lead, Tick, Time, prefetch};
+use surefoot_game::{DatedOffer, Game, Lead, Tick, Time, prefetch};
 use surefoot_wire::Rejected;
 use surefoot_wire::input::{Header, Inputs, Uplink};
 use surefoot_wire::state::Reply;
@@ -30,6 +30,28 @@ impl<G: Game> Client<G> {
         {
             prefetch(endpoint);
         }
+    }
+
+    /// The input as [`Client::push_input`] would send it now, with the name of the newest offer.
+    #[inline(always)]
+    pub fn named(&self, mut input: G::Input) -> G::Input {
+        if let Some(it) = self.prediction.as_ref().filter(|_| self.game.contact().is_some()) {
+            it.bodies.offers().name_newest(&*self.game, it.predicted.state(), &mut input);
+        }
+        input
+    }
+
+    /// [`Client::push_input`], but the input keeps whatever name it has, as a cheat's would.
+    #[inline(always)]
+    pub fn push_as_it_is(&mut self, now: Time, input: G::Input) -> Option<Tick> {
+        self.next_input_at(now)?;
+        self.prediction.as_mut()?.push(&self.game, now, input);
+        self.note_input(now)
+    }
+
+    /// The offers of bodies that it holds. One that has just come stays at least until the next state.
+    pub fn offers(&self) -> &[DatedOffer] {
+        self.prediction.as_ref().map_or(&[], |it| it.bodies.offers().all())
     }
 
     /// [`Client::push_input`] for a caller that predicts by itself. The client's states are then out

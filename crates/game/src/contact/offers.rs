@@ -13,6 +13,8 @@ const LEEWAY_TICKS: u64 = 40;
 /// No more of the time between two offers counts towards that. A longer gap is a failover or a view server's
 /// outage, and the client may not have been sent the offer before it.
 const LONGEST_COUNTED_GAP: u64 = 10;
+/// No owner dates an offer so far beyond a player's time: that is more than a player can bank.
+const FURTHEST_AHEAD_TICKS: u64 = 1_000;
 
 /// An offer as its player's owner has logged it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -81,10 +83,24 @@ impl Offers {
         }
     }
 
-    /// Drops those that no step from this state on can use.
+    /// How many of the oldest no step from this state on can use. That is all of them if the state's time has
+    /// been put back, since they would keep every new offer from being due.
+    #[inline(always)]
+    pub fn spent<G: Game>(&self, game: &G, state: &G::State) -> usize {
+        match read(game, state).zip(self.0.last()) {
+            None => 0,
+            Some(((_, time, _), last)) if last.date > time + FURTHEST_AHEAD_TICKS => self.0.len(),
+            Some(((_, time, touch), _)) => self
+                .0
+                .partition_point(|it| it.date < touch.seen() || it.date + OFFER_LIFE_TICKS < time),
+        }
+    }
+
+    /// Drops them.
+    #[inline(always)]
     pub fn drop_spent<G: Game>(&mut self, game: &G, state: &G::State) {
-        if let Some((_, time, touch)) = read(game, state) {
-            self.retain(|it| it.date >= touch.seen() && it.date + OFFER_LIFE_TICKS >= time);
+        if let spent @ 1.. = self.spent(game, state) {
+            self.0.drain(..spent);
         }
     }
 

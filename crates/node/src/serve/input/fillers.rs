@@ -9,6 +9,7 @@ use surefoot_wire::notice::Notice;
 use super::awaiting_lease;
 use super::client_path::COMPLAINT_LIFE;
 use super::filler_steps::record_fillers;
+use super::offers;
 use super::path;
 use super::reply::reply_unasked;
 use super::slow_time;
@@ -111,6 +112,9 @@ fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) -> u64 {
     census.carried += u32::from(is_heard && carried_for > Some(BRIEF_DETOUR));
     if local.path.is_vouch_due(now) {
         path::vouch(serving, slot);
+    }
+    if serving.cx.env.game.contact().is_some() && is_heard {
+        offers::repeat(serving, slot);
     }
     serving.replica.record_clock(serving.cx);
     // A player who has said goodbye has no inputs waiting in our queues.

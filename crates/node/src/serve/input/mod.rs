@@ -8,6 +8,7 @@ pub mod fillers;
 pub mod hot_session;
 pub mod inputs;
 pub mod lead;
+pub mod offers;
 pub mod path;
 pub mod pending;
 pub mod player;

@@ -1,8 +1,9 @@
 //! One player, borrowed with all that its steps and its reply touch.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, Game};
+use surefoot_game::{Blocks, Game, WorldTime};
 use surefoot_wire::Epoch;
+use surefoot_wire::notice::Notice;
 use surefoot_wire::steps::{self, Code};
 
 use super::pending::PendingReplies;
@@ -43,15 +44,47 @@ impl<G: Game> Player<'_, G> {
             return Ok(false);
         }
         let world_updates = self.stepper.world_updates(&self.cx.env.game);
+        let marks = self.stepper.marks(&self.cx.env.game);
         let Some(blocks) = self.stepper.step::<COPY>(self.cx, input)? else { return Ok(false) };
         if self.stepper.world_updates(&self.cx.env.game) != world_updates {
             self.local.hot.note_unpredictable(self.stepper.session.tick);
+        }
+        if self.stepper.marks(&self.cx.env.game) != marks {
+            self.local.hot.note_unpredictable(self.stepper.session.tick);
+            self.explain_mark();
         }
         let (id, tick) = (self.stepper.session.id, self.stepper.session.tick);
         if is_traced(id, tick) && input.is_some() {
             self.cx.io.traced.add((id, self.stepper.slot), tick, self.stepper.log_end().0);
         }
         self.note_step::<COPY>(blocks, input).map(|()| true)
+    }
+
+    /// The step just made was marked. Its client needs the latest offer to replay that, and may have lost it.
+    #[cold]
+    fn explain_mark(&mut self) {
+        let session = &self.stepper.session;
+        let time = self.cx.env.game.surroundings().map(|it| it.time(bytes_of(&session.state)));
+        if let Some(date) = time.and_then(|it| session.offers.latest_at(it)).map(|it| it.date)
+            && std::mem::replace(&mut self.local.explained_offer, date) != date
+        {
+            self.send_offer(date);
+        }
+    }
+
+    /// It leaves once it is committed, so no input can name an offer that a successor lacks.
+    pub fn send_offer(&mut self, date: WorldTime) {
+        let Player { stepper, local, pending, cx, .. } = self;
+        let session = &*stepper.session;
+        if let Some((to, dated)) = session.connection.zip(session.offers.get(date)) {
+            local.offer_sent_at = cx.env.now;
+            pending.packet(
+                (cx.env.now, &mut cx.replies),
+                stepper.log_end(),
+                &to.address,
+                |out, _| Notice::write_offer((session.id, dated), &to.key, &mut cx.io.entropy, out),
+            );
+        }
     }
 
     /// Notes the step that the session has just made, which changed only `blocks`. It uses up

@@ -15,6 +15,7 @@ use crate::commands::CommandLog;
 use crate::draft::{Hole, MOST_WRITTEN_BYTES};
 use crate::map::{Cluster, ReleaseMark};
 use crate::state::format::{StateFormat, Unmigrated};
+use crate::state::offers;
 use crate::store::{Row, Term};
 
 /// The first byte of what a row holds beside the state. A row may lie in the store for years.
@@ -35,6 +36,8 @@ const HAS_RELEASE_MARK: u64 = 1 << 37;
 /// In the place of the flag that says whether a session is deleted: its state's format follows. It has
 /// no bytes if the session is deleted.
 const IS_UNMIGRATED: u8 = 2;
+/// It shares a byte with the flag that says whether a session is playing: its offers follow.
+const HAS_OFFERS: u8 = 2;
 
 impl<G: Game> Session<G> {
     /// The player as it would be offline. The connection is left out, since its key is a secret.
@@ -105,7 +108,11 @@ impl<G: Game> Session<G> {
         out.put_u64(self.id.0);
         out.put_varint(self.tick.0);
         out.put_varint(self.revision);
-        out.put_u8(self.playing.into());
+        let has_offers = !self.offers.all().is_empty();
+        out.put_u8(u8::from(self.playing) + HAS_OFFERS * u8::from(has_offers));
+        if has_offers {
+            offers::write(out, self);
+        }
         match self.earlier_version() {
             None => out.put_u8(self.is_deleted.into()),
             Some(version) => {
@@ -132,7 +139,11 @@ impl<G: Game> Session<G> {
     ) -> Result<Self, Rejected> {
         let mut session = Session::new(SessionId(reader.u64()?), G::State::zeroed());
         (session.tick, session.revision) = (Tick(reader.varint()?), reader.varint()?);
-        session.playing = reader.bool()?;
+        let flags = reader.u8()?;
+        session.playing = flags & !HAS_OFFERS != 0;
+        if flags & HAS_OFFERS != 0 {
+            offers::read(reader, &mut session)?;
+        }
         if reader.rest().first() == Some(&IS_UNMIGRATED) {
             foreign = Some(reader.u8().and_then(|_| StateFormat::read(reader))?);
             session.is_deleted = foreign.is_some_and(|it| it.bytes == 0);
