@@ -3,11 +3,14 @@
 //! A bot's input depends only on the predicted state, and not on the clock. So many steps can be made
 //! in a row, while the state is in the cache, and the turns that send them need not touch it at all.
 
+mod rehearsal;
+
 use std::ops::Range;
 
 use surefoot_client::Padded;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Playtest, prefetch, prefetch_span};
+use surefoot_game::fixed::mix;
+use surefoot_game::{Playtest, SessionId, Tick, prefetch, prefetch_span};
 use surefoot_wire::codec::put_in_pieces;
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::Reply;
@@ -15,7 +18,11 @@ use surefoot_wire::steps;
 
 use crate::Audit;
 use crate::search::Step;
+pub(crate) use rehearsal::Rehearsal;
 
+/// How many steps are added to a script at once. More would fetch the state less often, and waste
+/// more when the player becomes a real one.
+const STEPS_AHEAD: usize = 64;
 /// The codes of few replies are longer, and a comparison may read beyond their end.
 const USUAL_CODE_BYTES: usize = 64;
 
@@ -107,11 +114,32 @@ impl<G: Playtest> Script<G> {
         prefetch(&self.codes[..]);
     }
 
-    /// Adds the bot's next `count` inputs.
-    pub fn play(&mut self, audit: &mut Audit<G>, count: usize) {
-        self.writer.bots_before.swap(0, 1);
-        self.writer.bots_before[1] = (self.lines.len(), self.writer.bot.clone());
+    /// Adds the bot's first few inputs, for the ticks after `last`.
+    pub fn begin_play(&mut self, audit: &mut Audit<G>, session: SessionId, last: Tick) {
+        let rehearsal = audit.rehearsals.get_mut(&session);
+        let count = rehearsal.map_or(first_steps(session), |it| it.skip_to(last) % STEPS_AHEAD);
+        self.note_bot(self.writer.bot.clone());
         self.extend(audit, count, G::play);
+    }
+
+    /// Adds its next inputs.
+    pub fn play(&mut self, audit: &mut Audit<G>, session: SessionId, last: Tick) {
+        if let Some(rehearsal) = audit.rehearsals.get_mut(&session)
+            && rehearsal.skip_to(last) == 0
+        {
+            if rehearsal.continue_script(self).is_some() {
+                return;
+            }
+            audit.rehearsals.remove(&session);
+        }
+        self.note_bot(self.writer.bot.clone());
+        self.extend(audit, STEPS_AHEAD, G::play);
+    }
+
+    /// The lines that are added next are this bot's.
+    fn note_bot(&mut self, bot: G::Bot) {
+        self.writer.bots_before.swap(0, 1);
+        self.writer.bots_before[1] = (self.lines.len(), bot);
     }
 
     /// Adds the `count` inputs that `next` gives. It steps with each, holds that step to the game's
@@ -207,6 +235,11 @@ impl<G: Playtest> Script<G> {
         }
         (confirmed, bot)
     }
+}
+
+/// Players who become lean together, as after a failover, must not all write on together.
+fn first_steps(session: SessionId) -> usize {
+    mix(session.0) as usize % STEPS_AHEAD
 }
 
 #[inline(always)]

@@ -5,10 +5,12 @@
 //! at which it arrived, and is read before anything else happens to its player, so nothing that is
 //! measured or judged can tell.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use smallvec::SmallVec;
 use surefoot_game::{Lead, Time, prefetch};
+use surefoot_wire::Kind;
 use surefoot_wire::codec::copy_in_pieces;
 
 use crate::DeviceAddress;
@@ -36,6 +38,8 @@ pub(crate) struct Letter {
 struct Mailbox {
     /// False if a reply could make the player act at once.
     is_open: bool,
+    /// Whether later letters lie in [`Mail::piles`].
+    has_pile: bool,
     count: u8,
     /// Indices into [`Mail::letters`], oldest first.
     waiting: [u32; LETTERS_PER_BOX],
@@ -47,12 +51,14 @@ pub(crate) struct Mail {
     letters: Vec<Letter>,
     /// The letter that was read last is reused first, while it is still in the cache.
     free: Vec<u32>,
+    /// By virtual user: the letters that have come after its box was full or shut, oldest first.
+    piles: BTreeMap<u32, Vec<u32>>,
 }
 
 impl Mail {
     pub fn new(users: usize) -> Mail {
         let boxes = vec![Mailbox::default(); users];
-        Mail { boxes, letters: Vec::with_capacity(users), free: Vec::new() }
+        Mail { boxes, letters: Vec::with_capacity(users), free: Vec::new(), piles: BTreeMap::new() }
     }
 
     /// Says whether the virtual user's next replies may wait.
@@ -65,15 +71,45 @@ impl Mail {
     #[inline]
     pub fn post(
         &mut self,
-        (arrived, queued_us): (Time, u32),
+        times: (Time, u32),
         to: DeviceAddress,
         from: SocketAddr,
         packet: &[u8],
     ) -> bool {
-        let has_room = |it: &&mut Mailbox| it.is_open && usize::from(it.count) < LETTERS_PER_BOX;
-        let Some(mailbox) = self.boxes.get_mut(to.user as usize).filter(has_room) else {
+        let has_room = |it: &Mailbox| it.is_open && usize::from(it.count) < LETTERS_PER_BOX;
+        if !self.boxes.get(to.user as usize).is_some_and(has_room) {
             return false;
-        };
+        }
+        let index = self.write_letter(times, to, from, packet);
+        let mailbox = &mut self.boxes[to.user as usize];
+        mailbox.waiting[usize::from(mailbox.count)] = index;
+        mailbox.count += 1;
+        true
+    }
+
+    /// Keeps any packet, however many are waiting. The virtual user must be about to take a turn.
+    #[cold]
+    pub fn pile_up(
+        &mut self,
+        times: (Time, u32),
+        to: DeviceAddress,
+        from: SocketAddr,
+        packet: &[u8],
+    ) {
+        let index = self.write_letter(times, to, from, packet);
+        self.piles.entry(to.user).or_default().push(index);
+        let mailbox = &mut self.boxes[to.user as usize];
+        (mailbox.is_open, mailbox.has_pile) = (false, true);
+    }
+
+    #[inline(always)]
+    fn write_letter(
+        &mut self,
+        (arrived, queued_us): (Time, u32),
+        to: DeviceAddress,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> u32 {
         let index = self.free.pop().unwrap_or_else(|| {
             let packet = SmallVec::new();
             self.letters.push(Letter { arrived, queued_us, generation: 0, from, packet });
@@ -82,8 +118,6 @@ impl Mail {
         if let Some(&soon) = self.free.iter().nth_back(FREE_LETTERS_AHEAD) {
             prefetch(&self.letters[soon as usize]);
         }
-        mailbox.waiting[usize::from(mailbox.count)] = index;
-        mailbox.count += 1;
         let letter = &mut self.letters[index as usize];
         (letter.arrived, letter.queued_us) = (arrived, queued_us);
         (letter.generation, letter.from) = (to.generation, from);
@@ -94,18 +128,29 @@ impl Mail {
             letter.packet.clear();
             letter.packet.extend_from_slice(packet);
         }
-        true
+        index
     }
 
     /// Hands the virtual user's letters to `read`, oldest first, and shuts its box.
     #[inline]
     pub fn take(&mut self, user: usize, mut read: impl FnMut(&mut Letter)) {
         let mailbox = &mut self.boxes[user];
-        for &index in mailbox.waiting() {
+        let pile = mailbox.has_pile.then(|| self.piles.remove(&(user as u32))).flatten();
+        for &index in mailbox.waiting().iter().chain(pile.iter().flatten()) {
             read(&mut self.letters[index as usize]);
             self.free.push(index);
         }
-        (mailbox.is_open, mailbox.count) = (false, 0);
+        (mailbox.is_open, mailbox.has_pile, mailbox.count) = (false, false, 0);
+    }
+
+    /// How many of the virtual user's letters lie before the newest state.
+    #[cold]
+    pub fn count_superseded(&self, user: usize) -> usize {
+        let pile = self.piles.get(&(user as u32)).into_iter().flatten();
+        let all = self.boxes[user].waiting().iter().chain(pile).enumerate();
+        let is_state =
+            |index: u32| Kind::of(&self.letters[index as usize].packet) == Ok(Kind::State);
+        all.filter(|(_, index)| is_state(**index)).last().map_or(0, |(nth, _)| nth)
     }
 
     #[inline]

@@ -66,20 +66,25 @@ impl Wheel {
         }
     }
 
-    /// Takes a virtual user that is due, from the earliest bucket first.
+    /// Takes a virtual user that is due, from the earliest bucket first, and says when it fell due.
     #[inline]
-    pub fn pop(&mut self, now: Time) -> Option<u32> {
+    pub fn pop(&mut self, now: Time) -> Option<(u32, Time)> {
         loop {
             while let Some(user) = self.ready.pop_front() {
                 if self.armed[user as usize] <= self.cursor {
-                    self.armed[user as usize] = UNARMED;
-                    return Some(user);
+                    let slot = std::mem::replace(&mut self.armed[user as usize], UNARMED);
+                    return Some((user, Time(slot << SLOT_BITS)));
                 }
             }
             if !self.turn_to(now) {
                 return None;
             }
         }
+    }
+
+    /// When a virtual user is to be woken.
+    pub fn due_at(&self, user: u32) -> Time {
+        Time(self.armed[user as usize].saturating_mul(1 << SLOT_BITS))
     }
 
     /// Makes ready every slot that is due, and says whether any was.
@@ -149,7 +154,7 @@ mod tests {
             assert!(wheel.next_deadline().0 < due.iter().min().unwrap().0 + (1 << SLOT_BITS));
             let stride = if rng.one_in(100) { 100_000_000 } else { 500_000 };
             now.0 += rng.between(0, stride) as u64;
-            while let Some(user) = wheel.pop(now) {
+            while let Some((user, _)) = wheel.pop(now) {
                 assert!(std::mem::replace(&mut due[user as usize], NEVER) <= now);
             }
             assert!(wheel.next_deadline() > now);

@@ -10,7 +10,6 @@
 use std::net::SocketAddr;
 
 use surefoot_client::Client;
-use surefoot_game::fixed::mix;
 use surefoot_game::{Playtest, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Form, Reply};
@@ -21,10 +20,7 @@ use crate::script::{Line, Script};
 use crate::search::same;
 use crate::{Audit, Checker, ClientId, Sent};
 
-/// How many steps are added to a script at once. More would fetch the state less often, and waste
-/// more when the player becomes a real one.
-const STEPS_AHEAD: usize = 64;
-/// A harness with time to spare adds them while so many are left. One that then stalls for as many
+/// A harness with time to spare adds steps to a script while so many are left. One that then stalls for as many
 /// ticks catches up without making a step.
 const RESERVE: usize = 16;
 
@@ -133,7 +129,8 @@ impl<G: Playtest> Lean<G> {
             (self.settled, self.sent) = (settled, self.sent - lines.len());
             self.script.move_bookmark();
         }
-        self.script.play(audit, STEPS_AHEAD);
+        let last = self.confirmed + (self.script.lines().len() - self.settled) as u64;
+        self.script.play(audit, self.session, last);
     }
 
     /// Checks the usual reply, from the same address as the last, given when each unconfirmed input was sent.
@@ -217,10 +214,16 @@ impl<G: Playtest> Lean<G> {
     }
 }
 
+impl<G: Playtest> Audit<G> {
+    /// A record needs every state's bytes, and so do surroundings and events.
+    pub(crate) fn allows_lean(&self) -> bool {
+        !self.is_recording() && self.game.surroundings().is_none() && self.game.events().is_none()
+    }
+}
+
 impl<G: Playtest> Checker<G> {
     /// Takes over from an honest `client` that is at the head, unless anything is awaited: a
-    /// command, a state that a read has shown, or another client's input. A record needs every
-    /// state's bytes, so an audit that keeps one has no lean players.
+    /// command, a state that a read has shown, or another client's input.
     pub fn begin_lean(
         &mut self,
         audit: &mut Audit<G>,
@@ -231,9 +234,7 @@ impl<G: Playtest> Checker<G> {
         let predicted = client.predicted()?.0;
         let mut unconfirmed = chain.pending.unrivalled(confirmed, predicted.since(confirmed))?;
         let is_plain = self.profile.honest
-            && !audit.is_recording()
-            && audit.game.surroundings().is_none()
-            && audit.game.events().is_none()
+            && audit.allows_lean()
             && !self.awaits_commands()
             && self.reads.0.is_empty()
             && chain.commands_in(confirmed..Tick(u64::MAX)).is_empty()
@@ -245,8 +246,7 @@ impl<G: Playtest> Checker<G> {
         let mut script = Script::new(state, bot);
         let (sent, pending) = (chain.pending.len(), &mut self.chain.pending);
         script.extend(audit, sent, |_, _, _| pending.settle(predicted).expect("so many wait").1);
-        // Players who become lean together, as after a failover, must not all write on together.
-        script.play(audit, mix(self.session.0) as usize % STEPS_AHEAD);
+        script.begin_play(audit, self.session, predicted);
         Some(Lean {
             session: self.session,
             confirmed,

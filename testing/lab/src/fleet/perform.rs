@@ -114,7 +114,9 @@ impl Stage<'_> {
         let (scenario, targets) = (&self.run.scenario, &*targets);
         let start_at = Duration::from_secs(self.options.start_at.unwrap_or(0));
         let delay = || start_at.saturating_sub(wait::unix_time() + LEAD);
-        let limit = players::READY_LIMIT + delay();
+        // A generator that can play its steps can make them in less time.
+        let rehearsal = scenario.duration() * self.run.keys.rehearse.into();
+        let limit = players::READY_LIMIT + rehearsal + delay();
         let mut prepare = || {
             let place = self.place_among(&self.roles.generators);
             let players =

@@ -62,6 +62,7 @@ pub struct Keys {
     pub rigour: Rigour,
     pub replay: Replay,
     pub lean: LeanShare,
+    pub rehearse: bool,
     pub world: Option<PathBuf>,
     pub set: Vec<String>,
 }
@@ -121,6 +122,7 @@ impl Default for Keys {
             rigour: Rigour::Full,
             replay: Replay::Own,
             lean: LeanShare::default(),
+            rehearse: false,
             world: None,
             set: Vec::new(),
         }

@@ -74,9 +74,13 @@ impl Transport for Bundled {
     }
 
     fn choose_nap(&self, pacer: &mut Pacer, took: Duration) -> Duration {
-        pacer.set_round_trip(self.relay_io.relay.round_trip());
+        let round_trip = self.relay_io.relay.round_trip();
+        pacer.set_round_trip(round_trip);
         match self.bundle_wait.is_zero() {
-            true => pacer.choose_nap(took),
+            // Across a slow network, where datagrams are dear, quicker passes must not make more of them.
+            true => pacer
+                .choose_nap(took)
+                .max((round_trip / 2).min(LONGEST_PERIOD).saturating_sub(took)),
             // A bundle leaves no more often than this anyway.
             false => self.bundle_wait.min(LONGEST_PERIOD).saturating_sub(took),
         }

@@ -132,6 +132,7 @@ impl Generators {
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
             let (lean, trace_one_in) = (plan.play.lean, plan.trace_one_in);
+            let rehearses = plan.play.rehearse;
             let read_backs = READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
@@ -142,7 +143,7 @@ impl Generators {
                     crowd.read_through_api();
                     crowd.limit_read_backs(read_backs);
                     crowd.allow_lean(lean);
-                    crowd.put_victims_last();
+                    crowd.put_dear_turns_last();
                     trace_one_in.into_iter().for_each(|one_in| crowd.trace(one_in));
                     if replay == Replay::Predicted {
                         crowd.reuse_predictions();
@@ -152,6 +153,9 @@ impl Generators {
                     }
                     if has_backend {
                         crowd.audit().expect_foreign_commands();
+                    }
+                    if rehearses {
+                        crowd.rehearse(|| has_time(start_at) && !wait::interrupted());
                     }
                     touch_memory(crowd.users() as usize * BYTES_PER_USER, start_at);
                     let transport = connect(Lane { index, count, users: crowd.users() })?;
@@ -342,10 +346,13 @@ fn touch_memory(bytes: usize, start_at: Option<Duration>) {
     const PIECE_BYTES: usize = 64 << 10;
     // Otherwise the allocator gives the pages back within a second, and the kernel then to the host.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    let has_time =
-        |_: &usize| start_at.is_none_or(|at| wait::unix_time() + Duration::from_millis(500) < at);
-    let pieces = (0..bytes / PIECE_BYTES).take_while(has_time).map(|_| vec![1u8; PIECE_BYTES]);
-    std::hint::black_box(Vec::from_iter(pieces));
+    let pieces = (0..bytes / PIECE_BYTES).take_while(|_| has_time(start_at));
+    std::hint::black_box(Vec::from_iter(pieces.map(|_| vec![1u8; PIECE_BYTES])));
+}
+
+/// Whether preparations may go on.
+fn has_time(start_at: Option<Duration>) -> bool {
+    start_at.is_none_or(|at| wait::unix_time() + Duration::from_millis(500) < at)
 }
 
 fn node_status(status: &ClusterStatus) -> Status {

@@ -6,6 +6,7 @@ use surefoot_game::{Playtest, Time};
 use surefoot_wire::Kind;
 
 use super::Crowd;
+use super::stragglers::OVERDUE;
 use crate::stranger::ADDRESSES_PER_OUTSIDER;
 use crate::{Batch, DeviceAddress};
 
@@ -45,6 +46,10 @@ impl<G: Playtest> Crowd<G> {
         from: SocketAddr,
         packet: &mut [u8],
     ) {
+        // Reading it now would take the time that the overdue turns need, and more would come meanwhile.
+        if self.is_overdue(now, to.user) {
+            return self.mail.pile_up((now, queued_us), to, from, packet);
+        }
         let number = match (to.user as usize).checked_sub(self.users.len()) {
             None => to.user,
             Some(beyond) if beyond < self.twins.len() => self.twins[beyond],
@@ -62,6 +67,13 @@ impl<G: Playtest> Crowd<G> {
         user.receive(now, to, from, packet, &mut self.stage);
         self.mail.set_open(number as usize, user.is_patient());
         self.wheel.arm(number, user.next_deadline(&self.stage));
+    }
+
+    /// Whether a virtual user's turn is waiting only for the caller to catch up.
+    fn is_overdue(&self, now: Time, user: u32) -> bool {
+        let stragglers = self.stragglers.as_ref().filter(|_| (user as usize) < self.users.len());
+        stragglers
+            .is_some_and(|it| it.includes(user) || now.is_past(self.wheel.due_at(user), OVERDUE))
     }
 
     /// Takes in every datagram of `batch`, and empties it. It is quicker than one at a time.

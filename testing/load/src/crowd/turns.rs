@@ -8,6 +8,7 @@ use surefoot_game::{Lead, Playtest, Time, prefetch};
 use surefoot_wire::lanes;
 
 use super::Crowd;
+use super::stragglers::OVERDUE;
 use crate::DeviceAddress;
 use crate::player::SteadyPlayer;
 
@@ -22,9 +23,21 @@ impl<G: Playtest> Crowd<G> {
     pub(super) fn take_due_turns(&mut self, now: Time) {
         let mut due = std::mem::take(&mut self.due);
         due.clear();
-        due.extend(std::iter::from_fn(|| self.wheel.pop(now)).take(USERS_PER_ADVANCE));
+        let mut oldest = now;
+        while due.len() < USERS_PER_ADVANCE
+            && let Some((user, at)) = self.wheel.pop(now)
+        {
+            if !self.stragglers.as_mut().is_some_and(|it| it.detain(now, user, at)) {
+                due.push(user);
+                oldest = oldest.min(at);
+            }
+        }
         self.outbox.clear();
         self.victims.iter_mut().for_each(|victims| victims.reorder(now, &mut due));
+        if let Some(stragglers) = &mut self.stragglers {
+            self.is_behind = stragglers.are_waiting() || now.is_past(oldest, OVERDUE);
+            due.extend(stragglers.release(now, oldest));
+        }
         due.chunks(USERS_PER_ADVANCE).for_each(|numbers| self.take_turns(now, numbers));
         self.outbox.unencrypted.encrypt(&mut self.outbox.bytes);
         self.due = due;
@@ -62,7 +75,10 @@ impl<G: Playtest> Crowd<G> {
             (&mut self.users[number], &mut self.steady[number], &mut self.stage);
         let mut opened = place.and_then(|place| self.opener.get(place));
         let was_steady = self.was_steady[number];
+        let mut superseded = if self.is_behind { self.mail.count_superseded(number) } else { 0 };
         self.mail.take(number, |it| {
+            let is_superseded = superseded > 0;
+            superseded = superseded.saturating_sub(1);
             stage.books.tracer.queued_us = it.queued_us;
             if was_steady && let Some(player) = steady {
                 if player.receive(it, opened.take(), stage).is_some() {
@@ -71,7 +87,9 @@ impl<G: Playtest> Crowd<G> {
                 steady.take().into_iter().for_each(|player| user.end_steady(player));
             }
             let to = DeviceAddress { user: number as u32, generation: it.generation };
-            user.receive(it.arrived, to, it.from, &mut it.packet, stage);
+            if !(is_superseded && user.skim(it, stage)) {
+                user.receive(it.arrived, to, it.from, &mut it.packet, stage);
+            }
         });
     }
 

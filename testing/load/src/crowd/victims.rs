@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use surefoot_game::{Playtest, Time};
 
-use super::Crowd;
+use super::{Crowd, Stragglers};
 use crate::stage::{RECOVERY, Strike};
 
 const VICTIMS_PER_ADVANCE: usize = 16;
@@ -23,8 +23,10 @@ pub(super) struct Victims {
 }
 
 impl<G: Playtest> Crowd<G> {
-    /// Lets others take their turns ahead of a fault's victims. It matters only on a real clock.
-    pub fn put_victims_last(&mut self) {
+    /// Lets others take their turns ahead of a fault's victims, and of players whom the caller has
+    /// left far behind. It matters only where turns take time.
+    pub fn put_dear_turns_last(&mut self) {
+        self.stragglers = Some(Stragglers::new(self.users.len()));
         let until = vec![Time(0); self.users.len()];
         self.victims = Some(Victims { until, horizon: Time(0), waiting: VecDeque::new() });
     }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 #[cfg(doc)]
 use surefoot_check::Lean;
-use surefoot_game::{Playtest, Tick, Time};
+use surefoot_game::{Playtest, TICK, Tick, Time};
 use surefoot_wire::Kind;
 use surefoot_wire::notice::Notice;
 use surefoot_wire::state::Form;
@@ -65,6 +65,17 @@ impl<G: Playtest> VirtualUser<G> {
         let Device { link, cheat, .. } = &self.device;
         let is_allowed = link.is_none() && cheat.is_none() && share.includes(self.place);
         self.device.plain_replies = is_allowed.then_some(0);
+    }
+
+    /// Writes its first player's script, if that may be lean. Call it before its first turn.
+    pub fn rehearse(&self, stage: &mut Stage<G>) {
+        if self.device.plain_replies.is_some() {
+            let (earlier, ours) = stage.ids.split_at(self.device.meter.population());
+            let session = ours[0].pick(self.place, 0, earlier, &stage.fleet);
+            let plays_for = Time::from(stage.scenario.duration()) - self.timetable.next_at();
+            let steps = plays_for.div_duration_f64(TICK) as u64;
+            stage.audit.rehearse(session, &self.device.bot, steps);
+        }
     }
 
     /// Must come before anything but a turn or a datagram.

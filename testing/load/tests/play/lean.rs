@@ -9,6 +9,7 @@ use skyreach::State;
 use surefoot_game::fixed::Rng;
 use surefoot_load::{LeanShare, Report};
 
+use crate::catching_up::STEPS;
 use crate::replay::Planted;
 use crate::rig::{Passing, Rig};
 
@@ -134,6 +135,31 @@ fn a_lean_player_finds_a_wrong_step() {
             let (report, lean) = play_both("", planted, meddle);
             assert!(report.violations >= u64::from(SESSIONS) * 10 && lean > 0.6, "{lean}");
         }
+    }
+}
+
+#[test]
+fn a_rehearsal_spares_play_its_steps_and_changes_nothing_else() {
+    let keys = format!("frame_hz = [30, 240]\nreconnect_every_s = 8\n{KILL}");
+    let (report, _) = play_both_with(&keys, |_, _| Some(2), |rig| rig.rehearses = true);
+    // Without one, there is more than a step for each input.
+    let steps_per_input = f64::from(STEPS.get()) / report.players.inputs_applied as f64;
+    assert!(report.violations == 0 && steps_per_input < 0.8, "{steps_per_input}");
+    // Fillers and commands each take players off their scripts.
+    let outage: Meddler =
+        |it, _| (it.device_address.user % 2 == 0 || it.at_s as u32 != 4).then_some(2);
+    let command = "[[event]]\nat_s = 8\naction = 'command'\n";
+    let (report, [lean, _]) = play_both_with(command, outage, |rig| rig.rehearses = true);
+    assert!(report.players.corrections > 0 && report.violations == 0 && lean > 0.8, "{lean}");
+}
+
+#[test]
+fn a_rehearsed_player_finds_a_wrong_step() {
+    for planted in [Planted::WrongInput, Planted::SkippedStep] {
+        let change = |rig: &mut Rig| (rig.rehearses, rig.planted) = (true, planted);
+        assert!(
+            play_both_with("", |_, _| Some(2), change).0.violations >= u64::from(SESSIONS) * 10
+        );
     }
 }
 

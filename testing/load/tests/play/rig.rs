@@ -20,12 +20,15 @@ use surefoot_node::status::Status;
 use surefoot_node::{MemoryDisk, MemoryStore, Pass, Setup as WorkerSetup, Worker};
 use surefoot_wire::{Keyring, Secret, ShardId};
 
+use crate::catching_up::{Counted, STEPS};
 use crate::replay::{Planted, Rules};
 
 const SERVERS: u16 = 4;
 const STEP: Duration = Duration::from_micros(500);
 /// The cluster's head start, in which it evens out.
 const WARM_UP: Duration = Duration::from_secs(6);
+/// What a generator spends on a datagram, by a profile of the lab.
+pub const STEPS_PER_DATAGRAM: u32 = 2;
 const UNIX_MS: u64 = 1_800_000_000_000;
 const SECRETS: [Secret; 1] = [Secret([7; 32])];
 
@@ -50,11 +53,15 @@ pub struct Rig {
     pub generator_freezes_s: (f64, f64),
     /// Whether it also does nothing for the first 0 to 69 ms of every 200.
     pub generator_stutters: bool,
+    /// If its steps take time, it does one advance between two readings of its socket, as the lab does.
+    pub generator_steps_per_s: Option<u32>,
+    generator_busy_until: Time,
     /// From and until which second the workers say that they are behind, and so slow players down.
     pub overload_s: (f64, f64),
     pub records: bool,
     pub reuses_predictions: bool,
     pub lean: f64,
+    pub rehearses: bool,
     pub read_backs_at_once: usize,
     pub planted: Planted,
     scenario: Scenario,
@@ -128,10 +135,13 @@ impl Rig {
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
             generator_stutters: false,
+            generator_steps_per_s: None,
+            generator_busy_until: Time(0),
             overload_s: (0.0, 0.0),
             records: false,
             reuses_predictions: false,
             lean: 0.0,
+            rehearses: false,
             read_backs_at_once: usize::MAX,
             planted: Planted::Nothing,
             scenario: scenario.parse().unwrap(),
@@ -160,7 +170,7 @@ impl Rig {
         }
         let sink = Sink::default();
         let mut crowds: Vec<_> =
-            (0..self.parts).map(|part| self.crowd(part, &game, &world)).collect();
+            (0..self.parts).map(|part| self.crowd(part, &Loaded::new(1), &world)).collect();
         if self.records {
             crowds[0].record_to(Box::new(sink.clone()));
         }
@@ -169,6 +179,11 @@ impl Rig {
         }
         crowds.iter_mut().for_each(|it| it.allow_lean(self.lean.try_into().unwrap()));
         crowds.iter_mut().for_each(|it| it.limit_read_backs(self.read_backs_at_once));
+        crowds.iter_mut().for_each(|it| it.rehearse(|| self.rehearses));
+        STEPS.set(0);
+        if self.generator_steps_per_s.is_some() {
+            crowds.iter_mut().for_each(Crowd::put_dear_turns_last);
+        }
         let (mut struck, mut now) = (0, Time(0));
         while !crowds.iter().all(Crowd::is_finished) {
             now = (world.now - WARM_UP.into()).into();
@@ -187,7 +202,10 @@ impl Rig {
             let (from_s, until_s) = self.generator_freezes_s;
             let stutters = self.generator_stutters && now.millis() % 200 < now.millis() / 200 % 70;
             if !stutters && !(from_s..until_s).contains(&(now.0 as f64 / 1e9)) {
-                self.exchange(now, &mut world, &mut crowds);
+                match self.generator_steps_per_s {
+                    Some(speed) => self.exchange_slowly(now, speed, &mut world, &mut crowds[0]),
+                    None => self.exchange(now, &mut world, &mut crowds),
+                }
             }
             let backlogged = (self.overload_s.0..self.overload_s.1).contains(&(now.0 as f64 / 1e9));
             world.pass(Pass { backlogged, ..Pass::default() });
@@ -205,9 +223,9 @@ impl Rig {
     fn crowd<const CODES: bool>(
         &self,
         part: u32,
-        game: &Loaded<Skyreach>,
+        game: &Loaded<Counted>,
         world: &World<CODES>,
-    ) -> Crowd<Skyreach> {
+    ) -> Crowd<Counted> {
         let setup = Setup {
             scenario: Scenario {
                 seats: Some(self.max_sessions_per_worker),
@@ -229,7 +247,7 @@ impl Rig {
         &mut self,
         now: Time,
         world: &mut World<CODES>,
-        crowds: &mut [Crowd<Skyreach>],
+        crowds: &mut [Crowd<Counted>],
     ) {
         for (part, crowd) in crowds.iter_mut().enumerate() {
             while crowd.next_deadline() <= now {
@@ -259,11 +277,45 @@ impl Rig {
         }
     }
 
+    fn exchange_slowly<const CODES: bool>(
+        &mut self,
+        now: Time,
+        steps_per_s: u32,
+        world: &mut World<CODES>,
+        crowd: &mut Crowd<Counted>,
+    ) {
+        let is_free = self.generator_busy_until <= now;
+        STEPS.set(0);
+        if is_free {
+            let due =
+                Vec::from_iter(world.flying.extract_if(..(now, u64::MAX), |_, it| it.to_player));
+            let received = due.len();
+            for (_, Flight { player, server, mut bytes, .. }) in due {
+                crowd.handle_datagram(now, device_address(player).1, endpoint(server), &mut bytes);
+            }
+            let mut sent = Vec::new();
+            crowd.advance(now, |from, to, bytes| sent.push((from, to, bytes.to_vec())));
+            let steps = STEPS.get() + STEPS_PER_DATAGRAM * (received + sent.len()) as u32;
+            let took = Duration::from_secs(steps.into()) / steps_per_s;
+            // It may have been free since just after the last call.
+            self.generator_busy_until =
+                self.generator_busy_until.max(Time(now.nanos_since(STEP.into()))) + took;
+            for (from, to, bytes) in sent {
+                self.launch(now + took, world, false, address(0, from), to.port(), &bytes);
+            }
+        }
+        let due = Vec::from_iter(world.flying.extract_if(..(now, u64::MAX), |_, it| !it.to_player));
+        for (_, Flight { player, server, mut bytes, .. }) in due {
+            let it = world.servers.get_mut(&server).unwrap();
+            it.worker.handle_player(world.now, player.into(), &mut bytes, &mut it.out);
+        }
+    }
+
     fn collect<const CODES: bool>(
         &mut self,
         now: Time,
         world: &mut World<CODES>,
-        asker: &mut Crowd<Skyreach>,
+        asker: &mut Crowd<Counted>,
     ) {
         for server in world.servers.keys().copied().collect::<Vec<_>>() {
             let out = &mut world.servers.get_mut(&server).unwrap().out;
