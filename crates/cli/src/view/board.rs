@@ -15,6 +15,7 @@ use surefoot_view::{Counters, Snapshot, ViewServer};
 
 use super::bars::Bars;
 use super::bearings::Bearings;
+use super::offers::Tray;
 use crate::Secrets;
 
 pub struct Board {
@@ -25,6 +26,7 @@ pub struct Board {
     /// The threads that wait for the next.
     readers: OnceLock<Vec<Thread>>,
     pub figures: Mutex<Arc<Snapshot>>,
+    pub offers: Tray,
     pub report: Mutex<Report>,
     pub bars: Mutex<Bars>,
     pub bearings: Mutex<Bearings>,
@@ -62,6 +64,7 @@ impl Board {
             snapshot: Mutex::default(),
             readers: OnceLock::new(),
             figures: Mutex::default(),
+            offers: Tray::default(),
             report: Mutex::default(),
             bars: Bars::inherited().into(),
             bearings: Bearings::inherited().into(),

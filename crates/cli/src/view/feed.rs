@@ -1,4 +1,5 @@
 //! The view server's end of the view feed: it asks every server for frames, and makes snapshots.
+//! It also sends each server its players' offers.
 //!
 //! Each request names the origin whose game this process runs, so no frame of another is ever shown.
 
@@ -14,15 +15,16 @@ use axum::body::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use surefoot_api::protocol::Origin;
 use surefoot_game::Time;
 use surefoot_server::http::view_feed::{
-    Asker, Builds, CONFIRMATION_PATH, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, PATIENCE,
-    ServedGame,
+    Asker, Builds, CONFIRMATION_PATH, FIGURES_PATH, FORWARD_TO, FRAME_PATH, GAME_PATH, OFFERS_PATH,
+    PATIENCE, ServedGame,
 };
 use surefoot_service::Failures;
 use surefoot_view::{FigureNews, Frame, Revision, ViewServer, World};
+use surefoot_wire::ShardId;
 use tokio::sync::mpsc::{Sender, channel};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -61,6 +63,8 @@ struct Way {
     server: SocketAddr,
     /// The server that passes the requests on, while there is no direct way.
     via: Mutex<Option<SocketAddr>>,
+    /// Those of its last frame, or none once a request for one has failed.
+    shards: Mutex<Vec<ShardId>>,
 }
 
 /// What a server has answered.
@@ -187,12 +191,15 @@ impl Feed {
     }
 
     async fn keep_asking(self, server: SocketAddr, frames: Sender<Heard>, to: Indexer) {
-        let (way, (announce, announced)) =
-            (Way { server, via: None.into() }, watch::channel(Revision(0)));
+        let (way, (announce, announced)) = (
+            Way { server, via: None.into(), shards: Mutex::default() },
+            watch::channel(Revision(0)),
+        );
         let asking = async {
             tokio::join!(
                 self.keep_asking_for_frames(&way, frames, announce),
                 self.keep_asking_for_figures(&way, announced, to),
+                self.keep_sending_offers(&way),
             )
         };
         tokio::select! {
@@ -245,6 +252,29 @@ impl Feed {
         }
     }
 
+    /// They have a request of their own, because the next one for a frame has left before they are made.
+    async fn keep_sending_offers(&self, way: &Way) {
+        let (tray, mut failures) = (&self.board.offers, Failures::default());
+        let mut filled = tray.subscribe();
+        while filled.changed().await.is_ok() {
+            let take = || tray.take(&way.shards.lock());
+            while let Some(offers) = take() {
+                let via = *way.via.lock();
+                let request =
+                    self.by_way_of(Method::POST, via, way.server, OFFERS_PATH).body(offers);
+                match self.fetch(request, Revision::default()).await {
+                    Ok(_) => failures.clear(),
+                    Err(error) => {
+                        tray.failed_requests.fetch_add(1, Relaxed);
+                        if failures.is_new(&error) {
+                            tracing::warn!(server = %way.server, "offers are lost: {error:#}");
+                        }
+                    }
+                }
+            }
+        }
+    }
+
     async fn keep_asking_for_frames(
         &self,
         way: &Way,
@@ -263,6 +293,7 @@ impl Feed {
                     failures.clear();
                     if let Heard::Frame(_, frame) = &heard {
                         announce.send_replace(frame.figures);
+                        *way.shards.lock() = frame.parts.iter().map(|it| it.shard).collect();
                         if via.is_none() {
                             self.reach.lock().note_frame(Instant::now().into(), server);
                         }
@@ -270,6 +301,7 @@ impl Feed {
                     frames.send(heard).await.ok();
                 }
                 Err(error) => {
+                    way.shards.lock().clear();
                     if via.is_none() && failures.is_new(&error) {
                         tracing::warn!(%server, "no frames: {error:#}");
                     }
@@ -339,15 +371,33 @@ impl Feed {
     }
 
     fn get_by_way_of(&self, via: Option<SocketAddr>, to: SocketAddr, path: &str) -> RequestBuilder {
+        self.by_way_of(Method::GET, via, to, path)
+    }
+
+    fn by_way_of(
+        &self,
+        method: Method,
+        via: Option<SocketAddr>,
+        to: SocketAddr,
+        path: &str,
+    ) -> RequestBuilder {
         match via {
-            None => self.get(&to.to_string(), path),
-            Some(via) => self.get(&via.to_string(), path).header(FORWARD_TO, to.to_string()),
+            None => self.request(method, &to.to_string(), path),
+            Some(via) => {
+                self.request(method, &via.to_string(), path).header(FORWARD_TO, to.to_string())
+            }
         }
     }
 
     fn get(&self, server: &str, path: &str) -> RequestBuilder {
+        self.request(Method::GET, server, path)
+    }
+
+    fn request(&self, method: Method, server: &str, path: &str) -> RequestBuilder {
         let secret = self.board.secrets.get().views[0].reveal();
-        self.http.get(format!("{}://{}{path}", self.scheme, server.trim())).bearer_auth(secret)
+        self.http
+            .request(method, format!("{}://{}{path}", self.scheme, server.trim()))
+            .bearer_auth(secret)
     }
 }
 

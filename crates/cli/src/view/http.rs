@@ -142,6 +142,7 @@ async fn metrics(State(board): Shared, rewinder: Arc<Rewinder>) -> Answer<impl I
         scrape.add(name, help, &[], value as f64);
     }
     rewinder.add_metrics(&mut scrape);
+    board.offers.add_metrics(&mut scrape);
     scrape.add_link("view_players", &report.link);
     scrape.into_response().map_err(Refusal::unavailable)
 }

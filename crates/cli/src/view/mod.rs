@@ -2,6 +2,7 @@
 //!
 //! ```text
 //!  servers ── HTTP ──▶ feed.rs ── snapshots ──▶ pass.rs ── UDP ──▶ clients
+//!          ◀─ offers ──── │ ◀── offers.rs ◀─┤
 //!                         │                 └─▶ http.rs ◀─ HTTP ── gameplay servers
 //!                         └──── history ──────▶ rewind.rs ◀─ HTTP ──┘
 //! ```
@@ -12,6 +13,7 @@ mod board;
 mod feed;
 mod figures;
 mod http;
+mod offers;
 mod pass;
 mod reach;
 mod rewind;
@@ -33,7 +35,7 @@ use surefoot_server::process;
 use surefoot_server::process::build;
 use surefoot_server::process::staging::{self, Release, Staging};
 use surefoot_service::{Reloaded, signals};
-use surefoot_view::{MAX_NEAREST, MIN_BYTES_PER_S, Settings, ViewServer};
+use surefoot_view::{MAX_NEAREST, MIN_BYTES_PER_S, OfferSettings, Settings, ViewServer};
 use surefoot_wire::view::Range;
 use tokio::runtime::{Builder, Handle};
 
@@ -236,7 +238,10 @@ impl View {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(8), usize::from);
         let port = (endpoint, &self.listen().all_advertised()[..]);
-        pass::start(&game.shared(), (settings, threads), port, board)?;
+        let (me, shards, riding) = (board.me, served.shards, game.riding());
+        let offers =
+            game.contact().map(|contact| OfferSettings { me, range, shards, contact, riding });
+        pass::start(&game.shared(), (settings, offers, threads), port, board)?;
         Ok(Started { range, has_world_time: game.surroundings().is_some() })
     }
 }

@@ -1,5 +1,6 @@
 //! The threads that serve clients. One takes every packet, and passes it to the thread that has that
-//! player. Each of those sends its own clients' views, by the same socket.
+//! player. Each of those sends its own clients' views, by the same socket. Before them, it makes its share
+//! of the offers.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -14,10 +15,11 @@ use surefoot_game::fixed::mix;
 use surefoot_game::{Game, Presence, Time};
 use surefoot_net::{Datagram, Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
 use surefoot_server::process::unix_ms;
-use surefoot_view::{Count, Kind, Settings, Snapshot, Watchers};
+use surefoot_view::{Count, Kind, OfferSettings, Offerer, Settings, Snapshot, Watchers};
 use surefoot_wire::view::{GrantKey, MAX_WATCH_BYTES, session_of};
 
 use super::board::{Board, Report};
+use super::offers::OfferMaker;
 use super::watchdog::{Asking, watch_this_thread};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -47,20 +49,22 @@ struct Desk {
 /// Starts them all. `advertised` is where clients reach `endpoint`.
 pub fn start(
     game: &Arc<impl Game>,
-    (settings, threads): (Settings, usize),
+    (settings, offers, threads): (Settings, Option<OfferSettings>, usize),
     (mut endpoint, advertised): (UdpEndpoint, &[SocketAddr]),
     board: &Arc<Board>,
 ) -> Result<()> {
     endpoint.serve_at(advertised)?;
     let mut desks = Vec::new();
-    for _ in 0..threads {
+    for nth in 0..threads {
         let mut endpoint = endpoint.try_clone()?;
         endpoint.serve_at(advertised)?;
         let (letters, inbox) = sync_channel(QUEUED_PACKETS);
         let (watchers, report) =
             (Watchers::new(settings, random()), Arc::<Mutex<Report>>::default());
         let (game, board, own_report) = (game.clone(), board.clone(), report.clone());
-        let work = move || serve(game, watchers, (endpoint, &inbox), &board, &own_report);
+        let offerer = offers.map(|it| Offerer::sharing(it, nth as u32, threads as u32));
+        let offers = offerer.map(|it| OfferMaker::new(it, (nth, threads)));
+        let work = move || serve(game, (watchers, offers), (endpoint, &inbox), &board, &own_report);
         let thread = Builder::new().name("views".into()).spawn(work)?.thread().clone();
         desks.push(Desk { letters, thread, report, has_news: false });
     }
@@ -107,7 +111,7 @@ fn pass_on(datagram: &Datagram, desks: &mut [Desk]) -> Option<()> {
 
 fn serve(
     game: Arc<impl Game>,
-    mut watchers: Watchers,
+    (mut watchers, mut offers): (Watchers, Option<OfferMaker>),
     (mut endpoint, letters): (UdpEndpoint, &Receiver<Letter>),
     board: &Arc<Board>,
     report: &Mutex<Report>,
@@ -137,10 +141,17 @@ fn serve(
             let is_barred = bars.covers(kind, viewer.session, other.session);
             if is_barred { None } else { asking.rank(&*game, kind, viewer, other) }
         };
+        let may_touch = |player: &Presence, other: &Presence| {
+            !bars.covers(Kind::Player, player.session, other.session)
+                && asking.may_touch(&*game, player, other)
+        };
+        let has_offers_left = offers
+            .as_mut()
+            .is_some_and(|it| it.advance(|| board.now(), &world, may_touch, &board.offers));
         watchers.advance(now, (&world, &figures), rank, |to, bytes| endpoint.send(to, bytes));
         endpoint.flush();
         let patience = watchers.next_deadline().map_or(REPORT_EVERY, |due| due - board.now());
-        if !patience.is_zero() {
+        if !patience.is_zero() && !has_offers_left {
             park_timeout(patience.min(REPORT_EVERY));
         }
     }

@@ -1,4 +1,4 @@
-//! Finds the player on whom the game's `may_see` or `priority` crashes, loops or is slow, and bars it.
+//! Finds the player on whom the game's `may_see`, `priority` or `may_touch` crashes, loops or is slow, and bars it.
 //!
 //! A view server may not change a player, so it cannot have one quarantined. It names the player in
 //! its requests for frames, and the servers then leave that player out of every view server's.
@@ -60,6 +60,27 @@ impl Asking {
         viewer: &Presence,
         other: &Presence,
     ) -> Option<u8> {
+        self.watched(kind, viewer, other, || match kind {
+            Kind::Player => game.may_see(viewer, other).then(|| game.priority(viewer, other)),
+            Kind::Figure => game.may_see_figure(viewer, other).then_some(0),
+        })?
+    }
+
+    /// Whether the game lets `player` both see and touch `other`, without a panic.
+    #[inline]
+    pub fn may_touch(&self, game: &impl Game, player: &Presence, other: &Presence) -> bool {
+        let ask = || game.may_see(player, other) && game.may_touch(player, other);
+        self.watched(Kind::Player, player, other, ask) == Some(true)
+    }
+
+    #[inline]
+    fn watched<T>(
+        &self,
+        kind: Kind,
+        viewer: &Presence,
+        other: &Presence,
+        call: impl FnOnce() -> T,
+    ) -> Option<T> {
         let count = self.count.load(Relaxed);
         self.pair[0].store(viewer.session.0, Release);
         self.pair[1].store(other.session.0, Release);
@@ -67,12 +88,9 @@ impl Asking {
         self.count.store(count + 1, Release);
         // The compiler may otherwise move a pure call ahead of the store that announces it.
         compiler_fence(SeqCst);
-        let answer = catch_panic(|| match kind {
-            Kind::Player => game.may_see(viewer, other).then(|| game.priority(viewer, other)),
-            Kind::Figure => game.may_see_figure(viewer, other).then_some(0),
-        });
+        let answer = catch_panic(call);
         self.count.store(count + 2, Release);
-        answer.unwrap_or(None)
+        answer
     }
 
     fn current_call(&self) -> Option<u64> {
@@ -232,6 +250,9 @@ impl<G: Game> Watchdog<G> {
             // It stops early once the watchdog has let go.
             for _ in (0..TRIAL_CALLS).take_while(|_| Arc::strong_count(&shared) > 1) {
                 std::hint::black_box(shared.rank(&*game, kind, &viewer, &other));
+                if viewer.body.and(other.body).is_some() {
+                    std::hint::black_box(shared.may_touch(&*game, &viewer, &other));
+                }
             }
         };
         std::thread::Builder::new().name("trial".into()).spawn(trial).ok();

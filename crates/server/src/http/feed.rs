@@ -89,15 +89,16 @@ pub fn point(text: &str) -> Answer<[i64; 3]> {
 }
 
 /// Asks about each shard that this server's workers say they lead. The map can be late, or away.
+/// Each response comes with the index of its worker.
 pub(super) async fn ask_led_shards(
     hub: &Hub,
     request: impl Fn(ShardId) -> Request,
-) -> BTreeMap<ShardId, Option<Response>> {
+) -> BTreeMap<ShardId, (usize, Option<Response>)> {
     let (deadline, request) = (Instant::now() + PATIENCE, &request);
-    let by_worker = hub.workers.iter().map(|worker| async move {
+    let by_worker = hub.workers.iter().enumerate().map(|(index, worker)| async move {
         let led = timeout_at(deadline, worker.led_shards()).await.unwrap_or_default();
         let ask = |shard| async move {
-            (shard, timeout_at(deadline, worker.ask(request(shard))).await.ok())
+            (shard, (index, timeout_at(deadline, worker.ask(request(shard))).await.ok()))
         };
         join_all(led.into_iter().map(ask)).await
     });
@@ -147,7 +148,8 @@ impl Subscriber {
         &mut self,
         request: impl Fn(ShardId) -> Request,
     ) -> BTreeMap<ShardId, Option<Response>> {
-        let mut responses = ask_led_shards(&self.hub, request).await;
+        let led = ask_led_shards(&self.hub, request).await.into_iter();
+        let mut responses = BTreeMap::from_iter(led.map(|(shard, (_, it))| (shard, it)));
         let mapped = self.hub.coordinator.read(|map| {
             let server_of = |shard| Some(map.leader(shard)?.worker.server);
             let shards = (0..self.hub.cluster.shards).map(ShardId);

@@ -61,6 +61,7 @@ async fn scrape(hub: &Hub) -> Answer<Bytes> {
         Vec::from_iter(hub.views.figures.lock().lists(hub.views.now()).map(|it| it.figures.len()));
     scrape.add("figure_sources", "Sources whose lists this server holds.", &[], lists.len() as f64);
     scrape.add("figures", "Figures in those lists.", &[], lists.iter().sum::<usize>() as f64);
+    scrape.add_offers(hub);
     scrape.add_silences(hub, &reports);
     for (index, report) in reports.iter().enumerate() {
         scrape.worker = Some(index.to_string());
@@ -87,6 +88,16 @@ impl Scrape {
 
     fn into_text(self) -> prometheus::Result<String> {
         TextEncoder.encode_to_string(&Vec::from_iter(self.families.into_values()))
+    }
+
+    fn add_offers(&mut self, hub: &Hub) {
+        let offers = hub.views.offers.lock();
+        let help = "Offers from view servers that were passed to a worker.";
+        self.add("offers_taken_total", help, &[], offers.taken as f64);
+        for (cause, &total) in &offers.drops {
+            let labels = [("cause", cause.into())];
+            self.add("offers_dropped_total", "Those that were not.", &labels, total as f64);
+        }
     }
 
     fn add_silences(&mut self, hub: &Hub, reports: &[Report]) {

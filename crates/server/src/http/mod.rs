@@ -250,6 +250,7 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
     let for_views = axum::Router::new()
         .route(view_feed::FRAME_PATH, get(view_feed::frame))
         .route(view_feed::FIGURES_PATH, get(view_feed::figures))
+        .route(view_feed::OFFERS_PATH, post(view_feed::offers))
         .route(view_feed::GAME_PATH, get(view_feed::game))
         .route(view_feed::CONFIRMATION_PATH, get(view_feed::confirm_origin))
         .route_layer(from_fn_with_state(hub.clone(), view_feed::forward))

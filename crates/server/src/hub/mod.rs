@@ -5,6 +5,7 @@ pub mod deadline;
 pub mod failover_watch;
 pub mod failovers;
 pub mod members;
+mod offers;
 pub mod paced;
 pub mod problem;
 pub mod quotas;

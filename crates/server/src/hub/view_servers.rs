@@ -10,6 +10,8 @@ use surefoot_view::{Dealer, Revision, Sources, ViewServer};
 use surefoot_wire::view::Range;
 use tokio::time::Instant;
 
+use super::offers::OfferRouter;
+
 /// A view server that has not asked for a frame for this long loses its tiles to the others.
 const DEAD_AFTER: Duration = Duration::from_millis(600);
 
@@ -30,6 +32,7 @@ pub struct ViewServers {
     /// the lock may make the next round.
     pub frames: tokio::sync::Mutex<BTreeMap<ViewServer, (Instant, Vec<u8>)>>,
     pub dealer: parking_lot::Mutex<Dealer>,
+    pub offers: parking_lot::Mutex<OfferRouter>,
     pub figures: parking_lot::Mutex<Sources>,
     /// Held while the coordinator is asked on a view server's behalf.
     pub confirming: parking_lot::Mutex<()>,
@@ -49,6 +52,7 @@ impl ViewServers {
                 u64::from_le_bytes(surefoot_api::protocol::random()),
             )
             .into(),
+            offers: Default::default(),
             confirming: Default::default(),
             started_at: Instant::now(),
         }

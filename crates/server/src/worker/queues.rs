@@ -36,6 +36,7 @@ pub enum Control {
     Facts(Arc<Facts>),
     /// Those that are being fed, each by IPv4 and by IPv6.
     ViewServers(Vec<[std::net::SocketAddr; 2]>),
+    Offers(Vec<surefoot_game::Offer>),
     Drain,
     DrainForGood,
     Close,
