@@ -147,6 +147,8 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Documents for a stranger](decisions/documents.md) | What moved out of the guides, and where the README's picture and table come from | Current |
 | [Reading the guides as a studio](decisions/reading-the-docs.md) | What a first reader understood, and where the pages misled | Current |
 | [Views](decisions/views.md) | How the world is divided with no coordinator, and why a view server holds no token secret | Partly superseded by [view-budget](decisions/view-budget.md) |
+| [Offers](decisions/offers.md) | How bodies reach a player's owner, why they have a request of their own, and what a round costs | Current |
+| [Riding](decisions/riding.md) | Why a rider is shown on its mount and saved behind it, and where it lands | Current |
 | [A view as a budget](decisions/view-budget.md) | Two baselines for each neighbour, codes that fit themselves, priorities by a sweep, the delay, and how contact will use it | Current |
 | [What a view server may believe](decisions/view-origins.md) | How a view server follows patches and new clusters, and which builds may serve views | Current |
 | [What a studio installs](decisions/sdk.md) | Why the browser's binding is JSON, how floating point is tested, and why the image starts from nothing | Current |

@@ -59,3 +59,17 @@ pub mod list {
         Vec::deserialize(from)?.into_iter().map(Decimal::wrap).collect()
     }
 }
+
+pub mod optional {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(it: &Option<impl Display>, to: S) -> Result<S::Ok, S::Error> {
+        serde::Serialize::serialize(&it.as_ref().map(ToString::to_string), to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>, T: DeserializeOwned>(
+        from: D,
+    ) -> Result<Option<T>, D::Error> {
+        Option::deserialize(from)?.map(Decimal::wrap).transpose()
+    }
+}

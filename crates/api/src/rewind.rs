@@ -55,6 +55,10 @@ pub struct RewoundPlayer {
     pub before: SavedPresence,
     /// A saved state, from that moment or after it. Null if the player has yet to get so far.
     pub after: Option<SavedPresence>,
+    /// If it rides: the last of its mounts. `position_mm` is then its seat on that player.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "decimal::optional")]
+    #[schema(value_type = Option<String>)]
+    pub carrier: Option<SessionId>,
 }
 
 /// What a view server knows of one saved state.
@@ -97,7 +101,7 @@ pub struct RewindAnswer {
 }
 
 impl From<Placed> for RewoundPlayer {
-    fn from(Placed { position_mm, before, after }: Placed) -> RewoundPlayer {
+    fn from(Placed { position_mm, before, after, carrier }: Placed) -> RewoundPlayer {
         let saved =
             |Presence { tick, position_mm, appearance, outfit, visibility, .. }| SavedPresence {
                 world_time: WorldTime(tick.0),
@@ -107,12 +111,20 @@ impl From<Placed> for RewoundPlayer {
                 visibility,
             };
         let session = before.session;
-        RewoundPlayer { session, position_mm, before: saved(before), after: after.map(saved) }
+        RewoundPlayer {
+            session,
+            position_mm,
+            before: saved(before),
+            after: after.map(saved),
+            carrier,
+        }
     }
 }
 
 impl From<RewoundPlayer> for Placed {
-    fn from(RewoundPlayer { session, position_mm, before, after }: RewoundPlayer) -> Placed {
+    fn from(
+        RewoundPlayer { session, position_mm, before, after, carrier }: RewoundPlayer,
+    ) -> Placed {
         let presence =
             |SavedPresence { world_time, position_mm, appearance, outfit, visibility }| Presence {
                 session,
@@ -123,6 +135,6 @@ impl From<RewoundPlayer> for Placed {
                 visibility,
                 body: None,
             };
-        Placed { position_mm, before: presence(before), after: after.map(presence) }
+        Placed { position_mm, before: presence(before), after: after.map(presence), carrier }
     }
 }

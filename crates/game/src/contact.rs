@@ -148,6 +148,10 @@ impl Contact {
             Err("contact needs 0 < `core_mm` <= `width_mm` <= `reach_mm`")
         } else if it.reach_mm > MAX_REACH_MM {
             Err("contact's `reach_mm` is over 60,000")
+        } else if it.reach_mm > game.view_range_mm() {
+            Err(
+                "contact's `reach_mm` is beyond `view_range_mm`, within which a view server knows players",
+            )
         } else if !(1..=MAX_BODIES).contains(&it.slots) {
             Err("contact needs from 1 to 16 `slots`")
         } else {

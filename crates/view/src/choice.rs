@@ -1,9 +1,10 @@
 //! Who is in one client's view, and in what order: by the game's priority, and then by distance.
 
-use surefoot_game::{Presence, SessionId};
+use surefoot_game::{Presence, Riding, SessionId};
 use surefoot_wire::view::{Range, Tile};
 
 use crate::Snapshot;
+use crate::mounts::add_mounts;
 use crate::snapshot::{Found, hidden_budget};
 
 /// How many players one choice passes in search of those with a priority. A game that has never
@@ -42,6 +43,7 @@ pub(crate) struct Sight<'a, F> {
     pub world: &'a Snapshot,
     pub range: Range,
     pub viewer: &'a Presence,
+    pub riding: Option<Riding>,
     /// The game's priority for another, or `None` if it is hidden.
     pub rank: F,
 }
@@ -104,6 +106,7 @@ impl Chooser {
         }
         memory.has_met_all |= memory.swept_to.is_none();
         memory.choices = memory.choices.saturating_add(1);
+        add_mounts(sight, &mut self.found);
         self.found.sort_unstable_by_key(|it| u64::from(!it.priority) << 56 | it.distance);
         self.has_met_priority |= self.found.first().is_some_and(|it| it.priority > 0);
         self.chosen.clear();
@@ -130,7 +133,7 @@ impl Chooser {
     /// Looks first only a little further than sufficed last time. Returns whether it gave up.
     fn find_nearest(
         &mut self,
-        Sight { world, range, viewer, rank }: &Sight<impl Fn(&Presence) -> Option<u8>>,
+        Sight { world, range, viewer, rank, .. }: &Sight<impl Fn(&Presence) -> Option<u8>>,
         count: usize,
         memory: &mut Memory,
     ) -> bool {

@@ -5,6 +5,7 @@
 //! unless [`History::index_newest`] has done so.
 
 mod layer;
+mod riders;
 mod seam;
 mod search;
 mod tree;
@@ -13,13 +14,13 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use surefoot_game::{Tick, Time, WorldTime};
+use surefoot_game::{Riding, Tick, Time, WorldTime};
 use surefoot_wire::ShardId;
 use surefoot_wire::view::Range;
 
 use self::layer::{Layer, Read};
 use self::seam::Seam;
-use self::search::Search;
+use self::search::{Among, Search};
 pub use self::search::{Placed, Question};
 use crate::{Frame, ViewServer, home_of};
 
@@ -39,6 +40,7 @@ type Division = Arc<[ViewServer]>;
 pub struct History {
     me: ViewServer,
     range: Range,
+    riding: Option<Riding>,
     /// `None` until a shard has been read, and again once its last read is forgotten.
     shards: Vec<Option<Series>>,
     /// The oldest first, each with when it came.
@@ -46,6 +48,8 @@ pub struct History {
     division: Division,
     /// Every player's latest world time, in order, each with how many are there or earlier in this list.
     latest_times: OnceLock<Arc<[(Tick, usize)]>>,
+    /// The earliest time at which any shard's latest read came.
+    quietest: OnceLock<Option<Time>>,
 }
 
 /// One shard's reads since the last long gap.
@@ -81,8 +85,14 @@ pub struct Missing {
 impl History {
     /// For the view server `me`, in a cluster with so many shards.
     pub fn new(me: ViewServer, range: Range, shards: u16) -> History {
-        let (layers, division, latest_times) = Default::default();
-        History { me, range, shards: vec![None; shards.into()], layers, division, latest_times }
+        let (layers, division, latest_times, quietest) = Default::default();
+        let shards = vec![None; shards.into()];
+        History { me, range, riding: None, shards, layers, division, latest_times, quietest }
+    }
+
+    /// For a game with this riding. Its rewinds then find each rider on its seat. Call it before any frame.
+    pub fn with_riding(self, riding: Option<Riding>) -> History {
+        History { riding, ..self }
     }
 
     /// Takes in the frames that have come together, and forgets what is too old.
@@ -97,8 +107,10 @@ impl History {
             }
             frame.parts.iter().for_each(|part| self.add(now, Read::of(part).into(), &mut layer));
         }
+        self.riding.inspect(|it| layer.measure_seats(*it));
         self.layers.push_back((now, layer.into()));
         self.latest_times.take();
+        self.quietest.take();
     }
 
     /// Builds all that searches will need of the last frames, so that none of them waits for that.
@@ -153,12 +165,12 @@ impl History {
 
     /// Answers from whatever it has. [`History::missing`] says whether that is everything.
     pub fn rewind(&self, question: &Question) -> Rewound {
-        let mut search = Search::new(question);
-        let quietest = self.shards.iter().flatten().map(|series| series.came_at).min();
-        for (came_at, layer) in self.layers.iter().rev() {
-            let may_have_latest = quietest.is_some_and(|it| it <= *came_at);
-            layer.search(&mut search, may_have_latest.then_some(|read: &_| self.is_latest(read)));
-        }
+        let longest_seat_mm =
+            |it| Some((it, self.layers.iter().map(|it| it.1.longest_seat_mm).max()??));
+        let search = match self.riding.and_then(longest_seat_mm) {
+            Some(seats) => self.search_with_riders(*question, seats),
+            None => self.run(Search::new(*question, Among::All)),
+        };
         let times = self.latest_times.get_or_init(|| {
             let counts = self.latest_reads().flat_map(|read| &read.times);
             let mut times = Vec::from_iter(counts.map(|&(tick, count)| (tick, count as usize)));
@@ -169,6 +181,16 @@ impl History {
         let earlier = &times[..times.partition_point(|(it, _)| (it.0 as f64) < question.time)];
         let (players, more) = search.finish();
         Rewound { players, more, trailing: earlier.last().map_or(0, |(_, count)| *count) }
+    }
+
+    fn run<'a>(&'a self, mut search: Search<'a>) -> Search<'a> {
+        let came_at = || self.shards.iter().flatten().map(|series| series.came_at).min();
+        let quietest = *self.quietest.get_or_init(came_at);
+        for (came_at, layer) in self.layers.iter().rev() {
+            let may_have_latest = quietest.is_some_and(|it| it <= *came_at);
+            layer.search(&mut search, may_have_latest.then_some(|read: &_| self.is_latest(read)));
+        }
+        search
     }
 
     fn add(&mut self, now: Time, read: Arc<Read>, layer: &mut Layer) {

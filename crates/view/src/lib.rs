@@ -14,6 +14,7 @@ mod division;
 mod figures;
 mod frame;
 mod history;
+mod mounts;
 mod offers;
 mod snapshot;
 mod stream;

@@ -25,7 +25,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
         "round_trip_ms": client.round_trip().map(|it| it.as_secs_f64() * 1e3),
         "predicted": client.predicted().map(pose),
         "confirmed": client.confirmed().map(pose),
-        "drawn_m": client.drawn_position_mm(now).map(metres),
+        "drawn_m": player.position_mm(now).map(metres),
         "logins": tally.logins,
         "corrections": tally.corrections,
         "corrected_m": tally.corrected_mm / 1e3,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use surefoot_game::{Presence, TELEPORT_MM_PER_TICK};
+use surefoot_game::{Presence, SEAT_OFFSET, TELEPORT_MM_PER_TICK};
 use surefoot_view::{Placed, Question, Rewound};
 
 /// Two ways of rounding a point can differ by this.
@@ -22,11 +22,11 @@ pub fn on_the_line(before: &Presence, after: &Presence, time: f64) -> Presence {
     Presence { position_mm, ..*after }
 }
 
-/// Judges all that needs no knowledge of the saved states.
+/// Judges all that needs no knowledge of the saved states. [`crate::riding`] judges where a rider is.
 pub fn check_answer(question: &Question, answer: &Rewound) -> Result<(), String> {
     let Question { at_mm, time, radius_mm, limit } = *question;
     let (mut listed, mut nearer) = (BTreeSet::new(), 0);
-    for placed @ &Placed { position_mm, before, after } in &answer.players {
+    for placed @ &Placed { position_mm, before, after, carrier } in &answer.players {
         let distance = Presence { position_mm, ..before }.distance_squared(at_mm);
         let drawn = on_the_line(&before, &after.unwrap_or(before), time);
         let fault = match () {
@@ -34,7 +34,10 @@ pub fn check_answer(question: &Question, answer: &Rewound) -> Result<(), String>
             _ if time < before.tick.0 as f64 => "begins too late",
             _ if after.is_some_and(|it| time > it.tick.0 as f64) => "ends too early",
             _ if after.is_none() && answer.trailing == 0 => "trails, and is not counted",
-            _ if drawn.distance_squared(position_mm) > ROUNDING_MM.pow(2) => "is off its line",
+            _ if carrier.is_some() && drawn.outfit[SEAT_OFFSET] == 0 => "rides, and names no seat",
+            _ if carrier.is_none() && drawn.distance_squared(position_mm) > ROUNDING_MM.pow(2) => {
+                "is off its line"
+            }
             _ if distance > radius_mm.pow(2) => "is too far away",
             _ if distance < std::mem::replace(&mut nearer, distance) => "is out of order",
             _ => continue,

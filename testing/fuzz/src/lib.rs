@@ -10,6 +10,7 @@ mod compact;
 mod edit;
 mod formats;
 mod memif;
+mod offers;
 mod relays;
 mod targets;
 #[path = "../../../crates/view/tests/views/rig.rs"]
@@ -20,6 +21,7 @@ pub use client::client;
 pub use compact::compact;
 pub use formats::{journal, token};
 pub use memif::memif;
+pub use offers::offers;
 pub use relays::relays;
 pub use targets::{peers, players, recovery};
 pub use views::views;
@@ -28,11 +30,12 @@ pub use views::views;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its fuzzer and of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 10] = [
+pub const TARGETS: [(&str, Target); 11] = [
     ("client", client),
     ("compact", compact),
     ("journal", journal),
     ("memif", memif),
+    ("offers", offers),
     ("peers", peers),
     ("players", players),
     ("recovery", recovery),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use surefoot_check::rewind::{check_answer, is_owed, on_the_line};
+use surefoot_check::riding::check_seats;
 use surefoot_game::{Playtest, Presence, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_view::{Dealer, Frame, History, Question, Rewound, ShardRead, ViewServer};
@@ -27,6 +28,8 @@ const REDIVIDED: f64 = 0.02;
 pub(crate) struct Rewinds {
     dealer: Option<Dealer>,
     history: Option<History>,
+    /// The same with riders on their seats, in a game that has any.
+    seated: Option<History>,
     other_view_servers: u16,
     /// Each shard's reads in full, whether or not the view server had their tiles.
     reads: BTreeMap<ShardId, VecDeque<ShardRead>>,
@@ -63,7 +66,7 @@ impl<G: Playtest> World<G> {
     pub fn take_presences(&mut self, asked_at: Time, read: ShardRead) -> Result<(), String> {
         let (range, shard) = (Range::new(self.game.view_range_mm()), read.0);
         let has_lost = self.highest_era(shard).0 > 0;
-        let Rewinds { dealer, history, other_view_servers, reads, latest_shown, .. } =
+        let Rewinds { dealer, history, seated, other_view_servers, reads, latest_shown, .. } =
             &mut self.rewinds;
         for (player, _) in read.2.iter().filter(|_| !has_lost) {
             if let Some((shown, _)) = latest_shown.get(&player.session).filter(|it| it.1 < asked_at)
@@ -76,9 +79,13 @@ impl<G: Playtest> World<G> {
         let dealer = dealer.get_or_insert_with(|| Dealer::new(range));
         let parts = dealer.deal(&views, vec![read.clone()]).swap_remove(0);
         dealer.note_taken(view_server(0));
-        history
-            .get_or_insert_with(|| History::new(view_server(0), range, self.plan.shards))
-            .handle_frames(self.now, [&Frame { views, parts, ..Frame::default() }]);
+        let frame = Frame { views, parts, ..Frame::default() };
+        let new_history = || History::new(view_server(0), range, self.plan.shards);
+        history.get_or_insert_with(new_history).handle_frames(self.now, [&frame]);
+        if let riding @ Some(_) = self.game.riding() {
+            let seated = seated.get_or_insert_with(|| new_history().with_riding(riding));
+            seated.handle_frames(self.now, [&frame]);
+        }
         let (target, reads) = (self.rng.pick(&read.2), reads.entry(shard).or_default());
         match reads.back() {
             Some(last) if last.1 > read.1 + WRONGLY_AHEAD => reads.clear(),
@@ -100,6 +107,15 @@ impl<G: Playtest> World<G> {
         let Some(history) = &self.rewinds.history else { return Ok(()) };
         let (answer, missing) = (history.rewind(&question), history.missing(&question));
         check_answer(&question, &answer)?;
+        if let Some((seated, riding)) = self.rewinds.seated.as_ref().zip(self.game.riding()) {
+            let everybody = Question { radius_mm: u64::MAX, limit: usize::MAX, ..question };
+            let everybody = history.rewind(&everybody).players;
+            for question in [question, Question { radius_mm: 1_500, ..question }] {
+                let answer = seated.rewind(&question);
+                check_answer(&question, &answer)?;
+                check_seats(riding, (&question, &answer), &everybody)?;
+            }
+        }
         for (shard, reads) in &self.rewinds.reads {
             if !missing.shards.contains(shard) && self.highest_era(*shard).0 == 0 {
                 check_complete((&question, &answer), reads)?;

@@ -263,7 +263,7 @@ impl Feed {
                 let request =
                     self.by_way_of(Method::POST, via, way.server, OFFERS_PATH).body(offers);
                 match self.fetch(request, Revision::default()).await {
-                    Ok(_) => failures.clear(),
+                    Ok(_) => _ = failures.clear(),
                     Err(error) => {
                         tray.failed_requests.fetch_add(1, Relaxed);
                         if failures.is_new(&error) {

@@ -27,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, value_parser};
 use futures::future::OptionFuture;
-use surefoot_game::{Game, Loaded};
+use surefoot_game::{Game, Loaded, Riding};
 use surefoot_gateway::Gateway;
 use surefoot_net::{SocketOptions, UdpEndpoint};
 use surefoot_server::http::view_feed::{Builds, ServedGame};
@@ -117,6 +117,7 @@ type Start = fn(&View, &Arc<Board>, &[u8], &ServedGame, UdpEndpoint) -> Result<S
 struct Started {
     range: Range,
     has_world_time: bool,
+    riding: Option<Riding>,
 }
 
 impl View {
@@ -180,10 +181,11 @@ impl View {
         let builds = Builds { build: Some(build), same_rules_as: self.same_rules_as.clone() };
         let feed = Feed::new(board.clone(), self.cluster.clone(), builds, self.ca.as_deref())?;
         let served = feed.join().await?;
-        let Started { range, has_world_time } = start(self, board, &world, &served, endpoint)?;
+        let Started { range, has_world_time, riding } =
+            start(self, board, &world, &served, endpoint)?;
         process::give_back(world);
         let rewinder =
-            Arc::new(Rewinder::new(board.clone(), range, served.shards, has_world_time)?);
+            Arc::new(Rewinder::new(board.clone(), range, served.shards, (has_world_time, riding))?);
         let gateway = self.browsers.gateway(vec![from_this_machine(self.listen())]).await?;
         tracing::info!(players = %board.me.players, "serving views");
         tokio::select! {
@@ -242,7 +244,7 @@ impl View {
         let offers =
             game.contact().map(|contact| OfferSettings { me, range, shards, contact, riding });
         pass::start(&game.shared(), (settings, offers, threads), port, board)?;
-        Ok(Started { range, has_world_time: game.surroundings().is_some() })
+        Ok(Started { range, has_world_time: game.surroundings().is_some(), riding })
     }
 }
 

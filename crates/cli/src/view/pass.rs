@@ -59,8 +59,10 @@ pub fn start(
         let mut endpoint = endpoint.try_clone()?;
         endpoint.serve_at(advertised)?;
         let (letters, inbox) = sync_channel(QUEUED_PACKETS);
-        let (watchers, report) =
-            (Watchers::new(settings, random()), Arc::<Mutex<Report>>::default());
+        let (watchers, report) = (
+            Watchers::new(settings, random()).with_riding(game.riding()),
+            Arc::<Mutex<Report>>::default(),
+        );
         let (game, board, own_report) = (game.clone(), board.clone(), report.clone());
         let offerer = offers.map(|it| Offerer::sharing(it, nth as u32, threads as u32));
         let offers = offerer.map(|it| OfferMaker::new(it, (nth, threads)));

@@ -17,6 +17,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use reqwest::redirect::Policy;
 use serde::Deserialize;
+use surefoot_game::Riding;
 use surefoot_server::http::{Scrape, decode_json, point};
 use surefoot_server::hub::problem::{Answer, Refusal};
 use surefoot_view::{Frame, History, Missing, Question};
@@ -135,9 +136,15 @@ fn check_size(batch: &[Rewind]) -> Answer<()> {
 }
 
 impl Rewinder {
-    pub fn new(board: Arc<Board>, range: Range, shards: u16, has_world_time: bool) -> Result<Self> {
+    pub fn new(
+        board: Arc<Board>,
+        range: Range,
+        shards: u16,
+        (has_world_time, riding): (bool, Option<Riding>),
+    ) -> Result<Self> {
+        let history = || Arc::new(History::new(board.me, range, shards).with_riding(riding)).into();
         Ok(Rewinder {
-            history: has_world_time.then(|| Arc::new(History::new(board.me, range, shards)).into()),
+            history: has_world_time.then(history),
             board,
             range,
             shards,

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use surefoot_game::{Presence, Region, Tick, WorldTime};
+use surefoot_game::{Presence, Region, Riding, SessionId, Tick, WorldTime};
 use surefoot_wire::ShardId;
 
-use super::search::{Motion, Search};
+use super::riders::longest_seat_mm;
+use super::search::{Among, Motion, Search};
 use super::tree::{Tree, union};
 use crate::Part;
 
@@ -35,6 +36,8 @@ pub(super) struct Layer {
     reads: Vec<(Option<Arc<Read>>, Arc<Read>)>,
     span: Span,
     groups: OnceLock<Vec<Group>>,
+    /// `None` if nobody in it rides.
+    pub longest_seat_mm: Option<u64>,
 }
 
 #[derive(Default)]
@@ -43,6 +46,8 @@ struct Group {
     lines: Vec<Line>,
     /// The motions are copies, so that a search reads only the states that it lists.
     tree: OnceLock<Tree<(Motion, Line)>>,
+    /// Each line under its player's ID, and again under its mount's. Only a search for riders builds it.
+    links: OnceLock<Vec<(SessionId, Line)>>,
 }
 
 /// Indexes of a read in the layer, and of one player in the previous read and in that one. An
@@ -74,6 +79,12 @@ impl Layer {
         self.reads.push((previous, read));
     }
 
+    pub fn measure_seats(&mut self, riding: Riding) {
+        let players =
+            self.reads().flat_map(|it| it.players.iter().chain(it.crossings.as_flattened()));
+        self.longest_seat_mm = longest_seat_mm(riding, players);
+    }
+
     pub fn reads(&self) -> impl Iterator<Item = &Arc<Read>> {
         self.reads.iter().map(|(_, read)| read)
     }
@@ -101,7 +112,17 @@ impl Layer {
                 search.consider(motion.end_mm, || (self.ends(line)[1], None));
             }
         };
-        self.trees(reaches).for_each(|tree| tree.search(search, &consider));
+        let Among::LinkedTo(session, riding) = search.among else {
+            return self.trees(reaches).for_each(|tree| tree.search(search, &consider));
+        };
+        for group in self.groups.get_or_init(|| self.group()).iter().filter(|it| reaches(it.span)) {
+            let links = group.links.get_or_init(|| self.link(riding, &group.lines));
+            let from = &links[links.partition_point(|it| it.0 < session)..];
+            for &(_, line) in from.iter().take_while(|it| it.0 == session) {
+                let [before, after] = self.ends(line);
+                consider(search, &(Motion::between(before, after), line));
+            }
+        }
     }
 
     pub fn index_all(&self) {
@@ -148,6 +169,16 @@ impl Layer {
         };
         let before = previous.as_ref().zip(line.before);
         [before.map_or(after, |(read, index)| &read.players[index as usize]), after]
+    }
+
+    fn link(&self, riding: Riding, lines: &[Line]) -> Vec<(SessionId, Line)> {
+        let mut links = Vec::from_iter(lines.iter().flat_map(|&line| {
+            let Presence { session, outfit, .. } = self.ends(line)[1];
+            let mount = riding.seat(outfit).map(|it| it.mount);
+            [*session].into_iter().chain(mount).map(move |it| (it, line))
+        }));
+        links.sort_by_key(|it| it.0);
+        links
     }
 
     fn index(&self, lines: &[Line]) -> Tree<(Motion, Line)> {

@@ -1,7 +1,7 @@
 //! One question, and the nearest players that have been found for it so far.
 
 use foldhash::{HashSet, HashSetExt};
-use surefoot_game::{Presence, TELEPORT_MM_PER_TICK};
+use surefoot_game::{Presence, Riding, SessionId, TELEPORT_MM_PER_TICK};
 
 /// Who was near a point at a moment?
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,6 +25,8 @@ pub struct Placed {
     pub before: Presence,
     /// A saved state, from that moment or after it. `None` if the player has yet to get so far.
     pub after: Option<Presence>,
+    /// If it rides: the last of its mounts. Its position is then its seat on that one, and on no line of its own.
+    pub carrier: Option<SessionId>,
 }
 
 /// All that decides where a player was between two of its states.
@@ -41,12 +43,23 @@ pub(super) struct Motion {
 /// A player's states before and after a moment.
 pub(super) type Ends<'a> = (&'a Presence, Option<&'a Presence>);
 
+/// Whom a search is for.
+#[derive(Clone, Copy)]
+pub(super) enum Among {
+    All,
+    /// Those who name no seat.
+    OnFoot(Riding),
+    /// One player, and those who name it as their mount.
+    LinkedTo(SessionId, Riding),
+}
+
 pub(super) struct Search<'a> {
-    pub question: &'a Question,
+    pub question: Question,
+    pub among: Among,
     /// No greater squared distance is of use.
     pub bound: u64,
-    /// Each with its squared distance and its position.
-    found: Vec<(u64, [i64; 3], Ends<'a>)>,
+    /// Each with its squared distance, its position and its carrier.
+    found: Vec<(u64, [i64; 3], Option<SessionId>, Ends<'a>)>,
 }
 
 impl Motion {
@@ -71,17 +84,29 @@ impl Motion {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(question: &'a Question) -> Self {
+    pub fn new(question: Question, among: Among) -> Self {
         let bound = question.radius_mm.saturating_pow(2);
-        Search { question, bound, found: Vec::new() }
+        Search { question, among, bound, found: Vec::new() }
     }
 
     /// Takes a player who was at this position at the question's moment.
     #[inline]
     pub fn consider(&mut self, position_mm: [i64; 3], ends: impl FnOnce() -> Ends<'a>) {
+        if self.distance_squared(position_mm) <= self.bound {
+            let ends @ (before, after) = ends();
+            let rides = |riding: Riding| riding.seat(&after.unwrap_or(before).outfit).is_some();
+            if !matches!(self.among, Among::OnFoot(riding) if rides(riding)) {
+                self.add(position_mm, ends, None);
+            }
+        }
+    }
+
+    /// The same, whomever the search is for.
+    #[inline]
+    pub fn add(&mut self, position_mm: [i64; 3], ends: Ends<'a>, carrier: Option<SessionId>) {
         let distance = self.distance_squared(position_mm);
         if distance <= self.bound {
-            self.found.push((distance, position_mm, ends()));
+            self.found.push((distance, position_mm, carrier, ends));
             if self.found.len() / 2 > self.question.limit {
                 self.keep_nearest();
             }
@@ -99,20 +124,27 @@ impl<'a> Search<'a> {
     /// The players, and whether there were more.
     pub fn finish(mut self) -> (Vec<Placed>, bool) {
         self.keep_nearest();
-        let placed = |&(_, position_mm, (before, after)): &(_, _, Ends)| Placed {
+        let placed = |&(_, position_mm, carrier, (before, after)): &(_, _, _, Ends)| Placed {
             position_mm,
             before: *before,
             after: after.copied(),
+            carrier,
         };
         let limit = self.question.limit;
         (self.found.iter().take(limit).map(placed).collect(), self.found.len() > limit)
     }
 
-    fn keep_nearest(&mut self) {
+    /// Each player once.
+    pub fn into_found(mut self) -> impl Iterator<Item = ([i64; 3], Ends<'a>)> {
+        self.keep_nearest();
+        self.found.into_iter().map(|(_, position_mm, _, ends)| (position_mm, ends))
+    }
+
+    pub fn keep_nearest(&mut self) {
         // After an accepted loss, a player can pass one world time twice. The newer is found first.
         let mut seen = HashSet::with_capacity(self.found.len());
         self.found.retain(|(.., (state, _))| seen.insert(state.session));
-        self.found.sort_unstable_by_key(|(distance, _, (state, _))| (*distance, state.session));
+        self.found.sort_unstable_by_key(|(distance, .., (state, _))| (*distance, state.session));
         if let Some(&(distance, ..)) = self.found.get(self.question.limit) {
             self.found.truncate(self.question.limit + 1);
             self.bound = distance;

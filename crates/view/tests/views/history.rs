@@ -80,7 +80,8 @@ fn a_player_is_on_the_line_between_its_states_from_its_first_to_its_last() {
     for (time, players) in [(5, &[][..]), (10, &[first]), (15, &[second]), (20, &[])] {
         rig.read(0, time, players);
     }
-    let placed = Placed { position_mm: [1_150, 0, 0], before: first, after: Some(second) };
+    let placed =
+        Placed { position_mm: [1_150, 0, 0], before: first, after: Some(second), carrier: None };
     assert_eq!(rig.history.rewind(&question(13.5)).players, [placed]);
     assert_eq!([11.5, 12.0, 16.0, 16.5].map(|it| rig.xs(it)), [&[][..], &[1_000], &[1_400], &[]]);
 }
@@ -225,7 +226,7 @@ fn a_player_who_is_teleported_from_another_view_servers_tiles_is_found_from_the_
     let skipped = vec![(player(1, 105, 7), Key([0; 16]))];
     rig.dealer.deal(&rig.views, vec![(ShardId(0), WorldTime(START + 105), skipped)]);
     rig.read(0, 110, &[after]);
-    let placed = Placed { position_mm: [7, 0, 0], before, after: Some(after) };
+    let placed = Placed { position_mm: [7, 0, 0], before, after: Some(after), carrier: None };
     assert_eq!(rig.history.rewind(&question(95.0)).players, [placed]);
     assert_eq!(rig.missing(95.0), missing(&[], None));
 }

@@ -71,7 +71,7 @@ pub fn start(plan: &Plan, game: &impl Game, ledger: &Arc<Ledger>) -> Result<Rewi
     let threads = (0..THREADS).map(thread).collect::<Result<Vec<_>>>()?;
     let (from, until) = (plan.scenario.measure_from(), plan.scenario.duration());
     let gap = Duration::from_secs(1) * batch / plan.play.rewinds;
-    let mut judge = RewindJudge::new(ledger.clone());
+    let mut judge = RewindJudge::new(ledger.clone()).with_riding(game.riding());
     let work = move || {
         pin_to_cores(&cores).expect("these cores were allowed a moment ago");
         let Ok(start) = run.recv() else { return judge.finish() };

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::Serialize;
 use surefoot_check::rewind::{check_answer, is_owed, on_the_line};
 use surefoot_game::fixed::Rng;
-use surefoot_game::{Presence, SessionId, WorldTime};
+use surefoot_game::{Presence, Riding, SessionId, WorldTime};
 use surefoot_view::{Question, Rewound};
 
 use super::Quantiles;
@@ -34,6 +34,7 @@ pub struct Shooter {
 /// Takes every answer, and judges it a little later.
 pub struct RewindJudge {
     ledger: Arc<Ledger>,
+    riding: Option<Riding>,
     pages_seen: usize,
     pages: HashMap<SessionId, Arc<Page>>,
     /// By the tick of their moments.
@@ -89,6 +90,7 @@ impl RewindJudge {
         let (pages, unjudged, longest_lines, latency, error, report) = Default::default();
         RewindJudge {
             ledger,
+            riding: None,
             pages_seen: 0,
             pages,
             unjudged,
@@ -97,6 +99,11 @@ impl RewindJudge {
             error,
             report,
         }
+    }
+
+    /// For a game with this riding.
+    pub fn with_riding(self, riding: Option<Riding>) -> RewindJudge {
+        RewindJudge { riding, ..self }
     }
 
     /// Takes what came of a question, which was `repeated` so often, this long after it was first due.
@@ -174,6 +181,7 @@ impl RewindJudge {
                 }
             }
             if let [Some(from), Some(to)] = [0, 1].map(|ticks| truth(question.time as u64 + ticks))
+                && placed.carrier.is_none()
             {
                 let off =
                     on_the_line(&from, &to, question.time).distance_squared(placed.position_mm);
@@ -201,6 +209,8 @@ impl RewindJudge {
             let trail = self.pages[&absent.session].trail.lock();
             // A line of no length stands for a player who had got no further.
             let excuses = |from, to| match (saved(&trail, from), saved(&trail, to)) {
+                // A rider is not on its own line. The simulator judges whether one may be left out.
+                (_, Some(to)) if self.riding.and_then(|it| it.seat(&to.outfit)).is_some() => true,
                 (Some(from), Some(to)) => !is_owed(&on_the_line(&from, &to, question.time)),
                 _ => true,
             };
@@ -216,8 +226,9 @@ impl RewindJudge {
     }
 }
 
+/// The API shows no body.
 fn saved(trail: &Trail, tick: u64) -> Option<Presence> {
-    trail.saved(tick as u32).map(|it| it.presence)
+    trail.saved(tick as u32).map(|it| Presence { body: None, ..it.presence })
 }
 
 impl RewindReport {

@@ -1,0 +1,65 @@
+//! A real client behind a link with a round trip of 100 ms, which loses 1% of packets each way.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use hockey::{Hockey, Input, State};
+use surefoot::fixed::Rng;
+use surefoot::player::{Player, Ticket};
+use surefoot::{Loaded, Time};
+
+const ONE_WAY: Duration = Duration::from_millis(50);
+
+/// Packets, each with when it arrives and the server's address.
+type Leg = VecDeque<(Time, SocketAddr, Vec<u8>)>;
+
+pub struct Skater {
+    pub player: Player<Hockey>,
+    socket: UdpSocket,
+    up: Leg,
+    down: Leg,
+    rng: Rng,
+}
+
+impl Skater {
+    pub fn new(now: Time, ticket: Ticket) -> Skater {
+        let (mut rng, game) =
+            (Rng::new(ticket.token.session.0), Loaded::new(ticket.token.world_seed));
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let player = Player::new(now, &game, ticket, std::array::from_fn(|_| rng.any()));
+        Skater { player, socket, up: Leg::new(), down: Leg::new(), rng }
+    }
+
+    pub fn frame(&mut self, now: Time, mut input: impl FnMut(&State) -> Input) {
+        let Skater { player, socket, up, down, rng } = self;
+        let mut buffer = vec![0; 2_048];
+        while let Ok((len, from)) = socket.recv_from(&mut buffer) {
+            down.extend((!rng.one_in(100)).then(|| (now + ONE_WAY, from, buffer[..len].into())));
+        }
+        while let Some((_, from, mut packet)) = down.pop_front_if(|it| it.0 <= now) {
+            player.handle_datagram(now, from, &mut packet).ok();
+        }
+        while let Some((_, (_, state))) = player.input_due(now).zip(player.client().predicted()) {
+            let input = input(state);
+            player.client_mut().push_input(now, input);
+        }
+        buffer.clear();
+        while let Some(to) = player.poll_transmit(now, &mut buffer) {
+            let packet = std::mem::take(&mut buffer);
+            up.extend((!rng.one_in(100)).then_some((now + ONE_WAY, to, packet)));
+        }
+        while let Some((_, to, packet)) = up.pop_front_if(|it| it.0 <= now) {
+            socket.send_to(&packet, to).ok();
+        }
+    }
+
+    pub fn saved(&self) -> Option<&State> {
+        self.player.client().confirmed().map(|(_, state)| state)
+    }
+
+    pub fn corrections(&self) -> u64 {
+        self.player.tally(Time(0)).corrections
+    }
+}
