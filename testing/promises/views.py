@@ -60,5 +60,5 @@ def views_loss(c: Cluster) -> None:
 
 @schedule(world=True, followers=2, view_budget=9000)
 def views_default_budget(c: Cluster) -> None:
-    """The default does not suffice for this game, so neither N2 nor the ranks of F4 are judged. All else is, while packets are mangled."""
+    """The default does not suffice for this game, so N2 is not judged. All else is, while packets are mangled."""
     mangled(c)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_game::{
     Appearance, LONGEST_LINE_TICKS, Outfit, SessionId, TELEPORT_MM_PER_TICK, TICK, Time,
 };
-use surefoot_wire::view::{Sighting, View, ViewInterval};
+use surefoot_wire::view::{Bend, Path, Sighting, View, ViewInterval};
 
 /// A view server's lowest rate. A client that asks for less has chosen to see a lost view.
 const SLOWEST_VIEWS: Duration = Duration::from_millis(100);
@@ -16,7 +16,7 @@ const GONE_AFTER_VIEWS: u8 = 3;
 const GONE_AFTER: Duration = Duration::from_millis(280);
 /// Longer than it takes to find another view server.
 const GONE_AFTER_SILENCE: Duration = Duration::from_millis(2_500);
-const SIGHTINGS_KEPT: usize = 32;
+const POINTS_KEPT: usize = 32;
 const LEAST_SPARE_TICKS: f64 = 1.0;
 const UNNOTICED_HALT_TICKS: f64 = 7.5;
 const UNNOTICED_LOSS: f64 = 0.05;
@@ -66,8 +66,8 @@ pub struct Neighbours {
 }
 
 struct Track {
-    /// The newest first, each with when it came. Never empty.
-    sightings: VecDeque<(Time, Sighting)>,
+    /// The newest first. Never empty.
+    points: VecDeque<Point>,
     /// How many ticks before the newest sighting the player is drawn.
     behind: f64,
     between_sightings: Waits,
@@ -77,6 +77,16 @@ struct Track {
     pace: f64,
     views_missed: u8,
     listed_at: Time,
+}
+
+/// A sighting, or a bend on the way to one, which has that one's looks.
+#[derive(Clone, Copy)]
+struct Point {
+    /// When it came. For a bend, when it would have.
+    at: Time,
+    sighting: Sighting,
+    /// Whether no line leads to it.
+    is_cut: bool,
 }
 
 /// The last few of some waits, in real ticks.
@@ -110,12 +120,12 @@ impl Neighbours {
         self.loss += (f64::from(is_gap) - self.loss) / 64.0;
         self.between_views.add((now - self.view_at).min(SLOWEST_VIEWS));
         self.view_at = now;
-        for &sighting in &view.neighbours {
+        for (&sighting, path) in view.sightings() {
             let track = self.tracks.entry(sighting.session).or_insert_with(|| {
                 report(NeighbourEvent::Came(sighting.session));
                 Track::new(now, sighting)
             });
-            track.add(now, sighting);
+            track.add(now, sighting, path);
         }
         self.tracks.values_mut().for_each(|it| it.views_missed = it.views_missed.saturating_add(1));
         for session in view.sessions() {
@@ -171,7 +181,7 @@ impl Neighbours {
 impl Track {
     fn new(now: Time, first: Sighting) -> Track {
         Track {
-            sightings: [(now, first)].into(),
+            points: [Point { at: now, sighting: first, is_cut: true }].into(),
             behind: 0.0,
             between_sightings: Waits::default(),
             jitter: 0.0,
@@ -181,8 +191,8 @@ impl Track {
         }
     }
 
-    fn add(&mut self, now: Time, sighting: Sighting) {
-        let (newest_at, newest) = self.sightings[0];
+    fn add(&mut self, now: Time, sighting: Sighting, path: Option<&Path>) {
+        let Point { at: newest_at, sighting: newest, .. } = self.points[0];
         let step = sighting.tick.wrapping_sub(newest.tick).cast_signed();
         if step.unsigned_abs() > LONGEST_LINE_TICKS {
             *self = Track::new(now, sighting);
@@ -191,17 +201,27 @@ impl Track {
             self.between_sightings.add(now - newest_at);
             let error = (now - newest_at).div_duration_f64(TICK) - f64::from(step) / self.pace;
             self.jitter += (error.abs().min(self.between_sightings.usual) - self.jitter) / 8.0;
-            self.sightings.push_front((now, sighting));
-            self.sightings.truncate(SIGHTINGS_KEPT);
+            let (bends, mut is_cut) = path.map_or((&[][..], false), |it| (&it.bends, it.is_cut));
+            for &Bend { tick, position_mm } in bends.iter().rev().chain([&Bend::from(&sighting)]) {
+                // A view server that has yet to hear of a sighting's arrival may begin before it.
+                if tick.wrapping_sub(newest.tick).cast_signed() > 0 {
+                    let part = f64::from(tick.wrapping_sub(newest.tick)) / f64::from(step);
+                    let at = newest_at + (now - newest_at).mul_f64(part.min(1.0));
+                    let sighting = Sighting { tick, position_mm, ..sighting };
+                    self.points.push_front(Point { at, sighting, is_cut });
+                }
+                is_cut = false;
+            }
+            self.points.truncate(POINTS_KEPT);
             self.pace = self.measure_pace();
         }
     }
 
     fn measure_pace(&self) -> f64 {
-        let (now, newest) = self.sightings[0];
-        let is_recent = |(at, _): &(Time, _)| now - *at < PACE_OVER;
-        let first = self.sightings.partition_point(is_recent).min(self.sightings.len() - 1);
-        let (then, earlier) = self.sightings[first];
+        let Point { at: now, sighting: newest, .. } = self.points[0];
+        let is_recent = |it: &Point| now - it.at < PACE_OVER;
+        let first = self.points.partition_point(is_recent).min(self.points.len() - 1);
+        let Point { at: then, sighting: earlier, .. } = self.points[first];
         let real = (now - then).div_duration_f64(TICK);
         let ticks = f64::from(newest.tick.wrapping_sub(earlier.tick));
         // Jitter must not pass for slowness.
@@ -213,7 +233,7 @@ impl Track {
     /// overdue by `spare` and by twice the jitter.
     fn advance(&mut self, now: Time, elapsed: Duration, spare: f64) {
         let delay = self.between_sightings.usual + spare + 2.0 * self.jitter;
-        let wanted = delay - (now - self.sightings[0].0).div_duration_f64(TICK);
+        let wanted = delay - (now - self.points[0].at).div_duration_f64(TICK);
         let ticks = elapsed.div_duration_f64(TICK);
         let excess = self.behind / self.pace - ticks - wanted;
         let speed = (1.0 + excess / CATCH_UP_TICKS.max(ticks)).clamp(0.5, 2.0);
@@ -221,11 +241,11 @@ impl Track {
     }
 
     fn drawn(&self) -> Neighbour {
-        let (_, newest) = &self.sightings[0];
+        let newest = &self.points[0].sighting;
         let age = |it: &Sighting| f64::from(newest.tick.wrapping_sub(it.tick));
-        let later = self.sightings.partition_point(|(_, it)| age(it) <= self.behind).max(1) - 1;
-        let (after, before) =
-            (&self.sightings[later].1, self.sightings.get(later + 1).map(|it| &it.1));
+        let later = self.points.partition_point(|it| age(&it.sighting) <= self.behind).max(1) - 1;
+        let Point { sighting: after, is_cut, .. } = &self.points[later];
+        let before = self.points.get(later + 1).filter(|_| !is_cut).map(|it| &it.sighting);
         let mut position_mm = after.position_mm.map(|along| along as f64);
         // A newcomer, or one who has teleported, waits at `after`, so that is the moment to name.
         let mut behind = age(after);

@@ -1,7 +1,8 @@
 //! What a crowd's views take in bytes and in a view server's time, without the kernel's:
-//! `cargo run --release -p surefoot-view --example crowd_cost -- PLAYERS WATCHERS NEAREST HZ BYTES_PER_S`.
+//! `cargo run --release -p surefoot-view --example crowd_cost -- PLAYERS WATCHERS NEAREST HZ BYTES_PER_S [rewinds]`.
 //!
 //! The players are Skyreach's bots, and each watcher has a round trip of 100 ms and 1% loss.
+//! With `rewinds`, views have the paths that a game with a world time would get.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use skyreach::Skyreach;
 use surefoot_client::{ViewPass, Watcher};
-use surefoot_game::fixed::Rng;
+use surefoot_game::fixed::{Rng, mix};
 use surefoot_game::{Game, Movement, Playtest, Presence, SessionId, TICK, Tick, Time};
 use surefoot_view::{Count, Frame, Settings, Snapshot, ViewServer, Watchers, World, divide};
 use surefoot_wire::view::Range;
@@ -20,14 +21,17 @@ const ONE_WAY: Duration = Duration::from_millis(50);
 const TICKS: [u64; 3] = [500, 700, 1_200];
 
 fn main() {
-    let numbers = Vec::from_iter(std::env::args().skip(1).map(|it| it.parse::<usize>().unwrap()));
+    let numbers = std::env::args().skip(1).take(5);
+    let numbers = Vec::from_iter(numbers.map(|it| it.parse::<usize>().unwrap()));
+    let has_rewinds = std::env::args().nth(6).is_some_and(|it| it == "rewinds");
     let [players, watching, nearest, hz, bytes_per_s] = numbers.try_into().expect("five numbers");
     let (game, address) = (Skyreach::new(1), SocketAddr::from(([192, 0, 2, 1], 0)));
     let (range, interval) = (Range::new(game.view_range_mm()), Duration::from_secs(1) / hz as u32);
     let settings = Settings { address, range, nearest, nearest_figures: 0, bytes_per_s, interval };
-    let (mut server, mut world) = (Watchers::new(settings, [1; 32]), World::default());
+    let mut server = Watchers::new(settings, [1; 32]);
+    let mut world = if has_rewinds { World::with_rewinds() } else { World::default() };
     let views = vec![ViewServer { players: address, players_ipv6: None, admin: address }];
-    let bot = |id| (game.bot(id, Movement::Active), game.spawn(SessionId(id)));
+    let bot = |id| (game.bot(id, Movement::Active), game.spawn(SessionId(mix(id))));
     let mut bots = Vec::from_iter((0..players as u64).map(bot));
     let mut watchers = Vec::from_iter((0..watching).map(|_| Watcher::new(vec![address], [2; 32])));
     let (mut snapshot, no_figures, key) = (Snapshot::default(), Snapshot::default(), Key([3; 16]));
@@ -46,7 +50,7 @@ fn main() {
         }
         if tick % 5 == 0 {
             let all = bots.iter().zip(0..).map(|((_, state), id)| {
-                (Presence::of(&game, SessionId(id), Tick(tick), state), key)
+                (Presence::of(&game, SessionId(mix(id)), Tick(tick), state), key)
             });
             let parts = divide(range, &views, &[(ShardId(0), <_>::default(), all.collect())]);
             let parts = parts.into_iter().flatten().collect();
@@ -54,7 +58,7 @@ fn main() {
             snapshot = world.snapshot(now);
         }
         for (watcher, port) in watchers.iter_mut().zip(0..) {
-            let (session, tile) = (SessionId(port.into()), range.tile_of([0; 3]));
+            let (session, tile) = (SessionId(mix(port.into())), range.tile_of([0; 3]));
             let (pass, mut packet) = (ViewPass { session, key, tile, server: None }, Vec::new());
             if watcher.poll_transmit(now, &pass, &mut packet).is_some() && rng.between(0, 99) > 0 {
                 up.push_back((now + ONE_WAY, SocketAddr::new(address.ip(), port), packet));

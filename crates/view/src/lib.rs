@@ -18,6 +18,8 @@ mod mounts;
 mod offers;
 mod snapshot;
 mod stream;
+mod trail;
+mod urgency;
 mod watchers;
 mod world;
 

@@ -5,15 +5,23 @@ use std::time::Duration;
 use surefoot_game::prefetch;
 use surefoot_game::{Presence, SessionId, Time};
 use surefoot_wire::view::{
-    Ack, Baseline, CodedView, Codes, Entries, EntryBuffer, MAX_HANDLES, Sighting,
+    Ack, Baseline, CodedView, Codes, Coding, Entries, EntryBuffer, MAX_HANDLES, Path, Sighting,
     VIEW_OVERHEAD_BYTES,
 };
 use surefoot_wire::{Entropy, MAX_PACKET_BYTES};
 
 use crate::choice::{Chooser, Chosen, Memory, Sight, with_slack};
+use crate::urgency::{Class, Urgency};
 
 /// So many of the first are in every view.
 const FOREMOST: usize = 16;
+/// So many of the first are named by any view that arrives, whatever was lost before it. They are sent
+/// at the [`LOWEST_RATE`] or more, if the budget allows.
+const CORE: usize = 32;
+/// A stream that has borrowed to name its core leaves out turns, down to this.
+const LOWEST_RATE: Duration = Duration::from_millis(100);
+/// What it may borrow. With this, its savings and one datagram, it is within three of its budget.
+const CREDIT_BYTES: isize = 1_000;
 /// A neighbour who has waited so long goes before all but the foremost.
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
 /// A stream that has not named everybody after so many views no longer says so.
@@ -36,8 +44,8 @@ pub(crate) struct Quota {
 pub(crate) struct Workshop {
     chooser: Chooser,
     shown: Vec<Chosen>,
-    /// Each handle, below how urgent it is.
-    queue: Vec<u64>,
+    queue: Vec<Urgency>,
+    path: Path,
     entries: Box<EntryBuffer>,
 }
 
@@ -56,8 +64,13 @@ pub(crate) struct Stream {
     chosen_at: Option<Time>,
     /// What it may still spend. A view that turns out dear is paid for by the next.
     allowance_bytes: isize,
-    /// The running mean.
-    sighting_bits: usize,
+    /// The running means, of those that have a baseline and those that are whole.
+    update_bits: usize,
+    whole_bits: usize,
+    has_rested: bool,
+    /// The number of the last view's snapshot. Bit *n* says that it had a view *n* snapshots before that.
+    snapshot: u32,
+    snapshots_seen: u32,
 }
 
 /// The views that the client says it has taken. If it lies, only it reads its views wrongly.
@@ -82,24 +95,41 @@ enum Handle {
 #[derive(Clone, Copy)]
 struct Held {
     session: SessionId,
-    /// Its place in the snapshot of the view that is being made, if it is to be sent in that.
+    /// Its place in the snapshot of the latest view.
     member: u32,
     /// The view that it was last sent in. A newcomer counts as overdue.
     sent_in: u32,
     /// The view that has told the client to keep a baseline, until its fate is known. Otherwise 0.
     kept_in: u32,
+    /// That of its last sighting, if its way is onward.
+    sent_tick: u32,
     place: u16,
     /// Which baseline the client is known to have.
     base: Option<bool>,
     is_favoured: bool,
+    /// In this stream.
     was_sent: bool,
-    is_due: bool,
+    /// Whether the client has been told to keep only one baseline of it. Then it has that one, or none.
+    is_first_kept: bool,
+    way: Way,
+}
+
+/// How a client comes to a neighbour's next sighting.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    /// From the last one.
+    Onward,
+    /// It has come into view. The client may still be drawing it from an earlier stay, and nobody has
+    /// asked whether it was hidden since.
+    Entering,
+    /// It was in view when this view server took the client over.
+    Unknown,
 }
 
 impl Default for Workshop {
     fn default() -> Workshop {
-        let (chooser, shown, queue) = Default::default();
-        Workshop { chooser, shown, queue, entries: Box::new([0; size_of::<EntryBuffer>()]) }
+        let (chooser, shown, queue, path) = Default::default();
+        Workshop { chooser, shown, queue, path, entries: Box::new([0; size_of::<EntryBuffer>()]) }
     }
 }
 
@@ -128,7 +158,11 @@ impl Stream {
             memory: Memory::default(),
             chosen_at: None,
             allowance_bytes: MAX_PACKET_BYTES as isize,
-            sighting_bits: WHOLE_BITS,
+            update_bits: WHOLE_BITS / 2,
+            whole_bits: WHOLE_BITS,
+            has_rested: false,
+            snapshot: 0,
+            snapshots_seen: 0,
         }
     }
 
@@ -165,7 +199,6 @@ impl Stream {
     /// Becomes a stream of which the client holds nothing. It gets no fresh allowance, and no new choice.
     fn start_again(&mut self, id: u32) {
         (self.id, self.number, self.taken) = (id, 0, Taken::default());
-        self.sighting_bits = WHOLE_BITS;
         for handle in &mut self.handles {
             match handle {
                 Handle::Held(it) => {
@@ -174,6 +207,15 @@ impl Stream {
                 _ => *handle = Handle::Free,
             }
         }
+    }
+
+    /// Earns this turn's bytes, and says whether it gets a view. Call it once before each of those.
+    pub fn earn(&mut self, quota: Quota) -> bool {
+        self.allowance_bytes =
+            (self.allowance_bytes + quota.income_bytes()).min(MAX_PACKET_BYTES as isize);
+        let may_rest = !self.has_rested && 2 * quota.interval <= LOWEST_RATE;
+        self.has_rested = may_rest && self.allowance_bytes < 0;
+        !self.has_rested
     }
 
     /// Makes the next view, and says how many sightings it has.
@@ -185,40 +227,41 @@ impl Stream {
         shop: &'a mut Workshop,
     ) -> (CodedView<'a>, usize) {
         self.number += 1;
+        let passed = sight.world.number().wrapping_sub(self.snapshot);
+        self.snapshots_seen = self.snapshots_seen.checked_shl(passed).unwrap_or(0) | 1;
+        self.snapshot = sight.world.number();
         prefetch(&self.handles[..]);
-        let is_chosen_now = self.chosen_at.is_none_or(|at| now - at >= quota.choose_after);
-        if is_chosen_now {
+        if self.chosen_at.is_none_or(|at| now - at >= quota.choose_after) {
             self.chosen_at = Some(now);
             self.choose(sight, quota.nearest, shop);
+        } else {
+            self.drop_the_unseen(sight);
         }
-        // Thousands of clients' baselines fit no cache. All that this view needs is asked for at once.
         let due = self.most_urgent(quota, &mut shop.queue);
-        for handle in due.clone() {
-            let Handle::Held(held) = &mut self.handles[handle] else { continue };
-            held.is_due = true;
-            held.learn(self.taken);
+        // Thousands of clients' baselines fit no cache. All that this view needs is asked for at once.
+        for handle in due.iter().map(|it| it.handle()) {
+            let Handle::Held(held) = &self.handles[handle] else { continue };
             match held.base.filter(|_| held.kept_in > 0) {
                 Some(which) => prefetch(&self.baselines[handle][usize::from(which)]),
                 None => prefetch(&self.baselines[handle]),
             }
-            match if is_chosen_now { Some(held.member) } else { sight.world.place_of(held.session) }
-            {
-                Some(member) => {
-                    held.member = member;
-                    prefetch(sight.world.presence_at(member));
-                }
-                None => self.handles[handle] = Handle::Gone { since: self.number },
-            }
-        }
-        for handle in due.filter(|_| !is_chosen_now) {
-            if matches!(self.handles[handle], Handle::Held(it) if sight.of(it.member).is_none()) {
-                self.handles[handle] = Handle::Gone { since: self.number };
-            }
+            sight.world.trails().inspect(|all| prefetch(&all[held.member as usize]));
         }
         let is_looking = shop.chooser.is_still_looking(&self.memory);
-        let (view, sightings) = self.write(sight, &mut shop.entries);
+        let (view, sightings) = self.write(sight, quota, due, (&mut shop.path, &mut shop.entries));
         let is_partial = (view.is_partial || is_looking) && self.number <= PARTIAL_VIEWS;
         (CodedView { is_partial, ..view }, sightings)
+    }
+
+    /// No view names anybody who is hidden or out of range, even between two choices.
+    fn drop_the_unseen(&mut self, sight: &Sight<impl Fn(&Presence) -> Option<u8>>) {
+        for handle in &mut self.handles {
+            let Handle::Held(held) = handle else { continue };
+            match sight.world.follow(held.session, held.member).and_then(|it| sight.of(it)) {
+                Some(found) => held.member = found.member,
+                None => *handle = held.left(self.number),
+            }
+        }
     }
 
     fn choose(
@@ -228,12 +271,15 @@ impl Stream {
         Workshop { chooser, shown, .. }: &mut Workshop,
     ) {
         const UNPLACED: u16 = u16::MAX;
+        let way = if chooser.is_still_looking(&self.memory) { Way::Unknown } else { Way::Entering };
         shown.clear();
         for (handle, nth) in self.handles.iter_mut().zip(0..) {
-            let Handle::Held(Held { session, place, is_favoured, .. }) = handle else { continue };
+            let Handle::Held(Held { session, member, place, is_favoured, .. }) = handle else {
+                continue;
+            };
             *place = UNPLACED;
             let chosen = |member| Chosen { member, is_favoured: *is_favoured, handle: Some(nth) };
-            shown.extend(sight.world.place_of(*session).map(chosen));
+            shown.extend(sight.world.follow(*session, *member).map(chosen));
         }
         // After a teleport, everybody needs a handle while those of the last place are not yet free.
         let (most, mut lowest_free) = ((2 * with_slack(nearest)).min(MAX_HANDLES), 0);
@@ -257,17 +303,19 @@ impl Stream {
                     member,
                     sent_in: 0,
                     kept_in: 0,
+                    sent_tick: 0,
                     place,
                     base: None,
                     is_favoured,
                     was_sent: false,
-                    is_due: false,
+                    is_first_kept: false,
+                    way,
                 });
             }
         }
         for handle in &mut self.handles {
-            if let Handle::Held(Held { place: UNPLACED, was_sent, .. }) = *handle {
-                *handle = if was_sent { Handle::Gone { since: self.number } } else { Handle::Free };
+            if let Handle::Held(held @ Held { place: UNPLACED, .. }) = handle {
+                *handle = held.left(self.number);
             }
         }
     }
@@ -287,52 +335,59 @@ impl Stream {
         self.handles.get_mut(*from)
     }
 
-    /// As many handles as this view can afford. The rest grow more urgent as they wait, and the
-    /// nearer the faster.
-    fn most_urgent<'a>(
-        &mut self,
-        Quota { bytes_per_s, interval, .. }: Quota,
-        queue: &'a mut Vec<u64>,
-    ) -> impl Iterator<Item = usize> + Clone + use<'a> {
-        let interval_ms = (interval.as_millis() as usize).max(1);
-        let income = (bytes_per_s * interval_ms / 1_000).min(MAX_PACKET_BYTES) as isize;
-        self.allowance_bytes = (self.allowance_bytes + income).min(MAX_PACKET_BYTES as isize);
-        let fixed_bits = 8 * VIEW_OVERHEAD_BYTES + self.handles.len();
-        let buys = |bytes: isize| {
-            (8 * bytes.max(0) as usize).saturating_sub(fixed_bits) / self.sighting_bits
-        };
+    /// As many handles as this view can afford, in no order. The rest grow more urgent as they wait.
+    fn most_urgent<'a>(&mut self, quota: Quota, queue: &'a mut Vec<Urgency>) -> &'a [Urgency] {
+        let (fixed_bits, update_bits) =
+            (8 * VIEW_OVERHEAD_BYTES + self.handles.len(), self.update_bits);
+        let bits = |bytes: isize| (8 * bytes.max(0) as usize).saturating_sub(fixed_bits);
         // However small the budget, half of it is left for the others.
-        let foremost = FOREMOST.min(buys(income) / 2);
-        let count = buys(self.allowance_bytes).max(foremost);
-        let patience = (OVERDUE_AFTER.as_millis() as usize).div_ceil(interval_ms) as u32;
+        let foremost = FOREMOST.min(bits(quota.income_bytes()) / update_bits / 2);
+        let (patience, core_patience) = (quota.turns(OVERDUE_AFTER), quota.turns(LOWEST_RATE));
+        let (number, taken, core) = (self.number, self.taken, CORE.min(quota.nearest));
+        let (mut strangers, mut newcomers) = (0, 0);
         queue.clear();
         for (handle, nth) in self.handles.iter_mut().zip(0..) {
             let Handle::Held(it) = handle else { continue };
+            it.learn(taken);
             if it.sent_in == 0 {
-                it.sent_in = self.number;
+                it.sent_in = number;
             }
-            let is_missed = !it.was_sent || self.taken.has(it.sent_in) == Some(false);
-            let waited = (self.number - it.sent_in + patience * u32::from(is_missed)).min(0xff);
-            let (class, urgency) = match usize::from(it.place) < foremost {
-                true => (2, 0),
-                false if waited >= patience => (1, waited),
-                false => (0, (waited as f32 / f32::from(it.place + 1).powi(2)).to_bits()),
+            let is_missed = !it.was_sent || taken.has(it.sent_in) == Some(false);
+            let waited = number - it.sent_in + patience * u32::from(is_missed);
+            let place = usize::from(it.place);
+            let is_stranger = place < core && it.base.is_none();
+            strangers += usize::from(is_stranger);
+            newcomers += usize::from(!is_stranger && !it.was_sent);
+            let class = match () {
+                _ if is_stranger || (place < foremost && it.is_favoured) => Class::Owed,
+                _ if place < foremost => Class::Foremost,
+                _ if waited >= patience => Class::Overdue,
+                _ if place < core + CORE / 8 && waited >= core_patience => Class::Core,
+                _ => Class::Other,
             };
-            queue.push(
-                class << 60 | u64::from(urgency) << 28 | u64::from(!it.place % 4096) << 16 | nth,
-            );
+            queue.push(Urgency::new(class, waited, it.place, nth));
         }
+        // Newcomers are overdue, so they come soon after the strangers, and cost as much.
+        let buys = |bits: usize, wholes: usize| match bits.checked_sub(wholes * self.whole_bits) {
+            Some(rest) => wholes + rest / update_bits,
+            None => bits / self.whole_bits,
+        };
+        let on_credit = buys(bits(self.allowance_bytes + CREDIT_BYTES), strangers);
+        let count = buys(bits(self.allowance_bytes), strangers + newcomers)
+            .max(on_credit.min(strangers.max(foremost)));
         let first = queue.len().saturating_sub(count);
         if (1..queue.len()).contains(&first) {
             queue.select_nth_unstable(first);
         }
-        queue[first..].iter().map(|it| usize::from(*it as u16))
+        &queue[first..]
     }
 
     fn write<'a, F>(
         &mut self,
         sight: &Sight<F>,
-        to: &'a mut EntryBuffer,
+        quota: Quota,
+        due: &[Urgency],
+        (path, to): (&mut Path, &'a mut EntryBuffer),
     ) -> (CodedView<'a>, usize) {
         let (number, taken, mut gone) = (self.number, self.taken, 0);
         for handle in &mut self.handles {
@@ -345,31 +400,64 @@ impl Stream {
         while self.handles.pop_if(|it| matches!(it, Handle::Free)).is_some() {
             self.baselines.pop();
         }
-        let tick = sight.viewer.tick.0 as u32;
+        let mut is_due = [0_u64; MAX_HANDLES / 64];
+        due.iter().for_each(|it| is_due[it.handle() / 64] |= 1 << (it.handle() % 64));
+        let (tick, trails) = (sight.viewer.tick.0 as u32, sight.world.trails());
+        self.codes.has_paths = trails.is_some();
         let mut entries = Entries::new(to, (tick, self.codes), self.handles.len(), gone);
-        let (mut sightings, mut has_unnamed) = (0, false);
-        for (handle, baselines) in self.handles.iter_mut().zip(&mut self.baselines) {
+        let (patience, core) = (quota.turns(OVERDUE_AFTER), CORE.min(quota.nearest));
+        // The bits and the count, of updates and of whole sightings.
+        let (mut spent, mut has_unnamed) = ([(0, 0); 2], false);
+        for (nth, (handle, baselines)) in
+            self.handles.iter_mut().zip(&mut self.baselines).enumerate()
+        {
             match handle {
-                Handle::Held(held) if held.is_due => {
-                    let sighting = Sighting::from(sight.world.presence_at(held.member));
-                    let base = held.base.map(|which| (which, &baselines[usize::from(which)]));
-                    if entries.sighting(&sighting, base, held.kept_in == 0) {
-                        if held.kept_in == 0 {
-                            let kept = Baseline::new(&sighting, tick, base.map(|(_, it)| it));
-                            (baselines[usize::from(held.spare())], held.kept_in) = (kept, number);
+                Handle::Held(held) if is_due[nth / 64] >> (nth % 64) & 1 == 1 => {
+                    let presence = sight.world.presence_at(held.member);
+                    let (sighting, keep) = (Sighting::from(presence), held.kept_in == 0);
+                    let may_follow_up = !keep
+                        && held.is_first_kept
+                        && number - held.kept_in < patience
+                        && usize::from(held.place) >= core;
+                    let coding = match held.base {
+                        Some(which) => {
+                            Coding::Update { which, base: &baselines[usize::from(which)], keep }
                         }
-                        (held.sent_in, held.was_sent, sightings) = (number, true, sightings + 1);
+                        None if may_follow_up => Coding::FollowUp(&baselines[0]),
+                        None => Coding::Whole { keep },
+                    };
+                    if let Some(trails) = trails {
+                        path.bends.clear();
+                        path.is_cut = held.way == Way::Entering;
+                        if let Some(since) = held.drawn_to(taken, coding.base()) {
+                            let ticks =
+                                [since, held.sent_tick].map(|it| sighting.tick.wrapping_sub(it));
+                            let seen = self.snapshots_seen;
+                            trails[held.member as usize].find_path(presence, ticks, seen, path);
+                        }
                     }
-                    held.is_due = false;
+                    let before = entries.bits();
+                    if entries.sighting(&sighting, coding, path) {
+                        let (bits, count) = &mut spent[usize::from(coding.base().is_none())];
+                        (*bits, *count) = (*bits + entries.bits() - before, *count + 1);
+                        if keep {
+                            let kept = Baseline::new(&sighting, tick, coding.base());
+                            (baselines[usize::from(held.spare())], held.kept_in) = (kept, number);
+                            held.is_first_kept = !held.was_sent;
+                        }
+                        (held.sent_in, held.sent_tick) = (number, sighting.tick);
+                        (held.was_sent, held.way) = (true, Way::Onward);
+                    }
                 }
                 Handle::Gone { .. } => entries.gone(),
                 _ => entries.unchanged(),
             }
             has_unnamed |= matches!(handle, Handle::Held(Held { was_sent: false, .. }));
         }
-        let sighted_bits = entries.bits() + sightings - self.handles.len() - 2 * gone;
-        if let Some(bits) = sighted_bits.checked_div(sightings) {
-            self.sighting_bits = (self.sighting_bits + bits).div_ceil(2);
+        for (mean, (bits, count)) in
+            [&mut self.update_bits, &mut self.whole_bits].into_iter().zip(spent)
+        {
+            *mean = bits.checked_div(count).map_or(*mean, |it| (*mean + it).div_ceil(2));
         }
         self.codes = entries.better_codes();
         let entries = entries.finish();
@@ -377,12 +465,37 @@ impl Stream {
         let is_partial = has_unnamed;
         (
             CodedView { stream: self.id, number: self.number_on_wire(), tick, is_partial, entries },
-            sightings,
+            spent[0].1 + spent[1].1,
         )
     }
 }
 
+impl Quota {
+    fn income_bytes(&self) -> isize {
+        (self.bytes_per_s * self.interval.as_millis() as usize / 1_000).min(MAX_PACKET_BYTES)
+            as isize
+    }
+
+    /// How many views there are in that time, rounded up.
+    fn turns(&self, time: Duration) -> u32 {
+        (time.as_millis() as u32).div_ceil((self.interval.as_millis() as u32).max(1))
+    }
+}
+
 impl Held {
+    /// What becomes of its handle when it leaves the view of that number.
+    fn left(&self, since: u32) -> Handle {
+        if self.was_sent { Handle::Gone { since } } else { Handle::Free }
+    }
+
+    /// The tick of the client's last sighting of it, as far as is known.
+    #[inline]
+    fn drawn_to(&self, taken: Taken, base: Option<&Baseline>) -> Option<u32> {
+        let is_lost = taken.has(self.sent_in) == Some(false);
+        let tick = base.filter(|_| is_lost).map_or(self.sent_tick, Baseline::tick);
+        (self.way == Way::Onward).then_some(tick)
+    }
+
     /// The baseline that the client may be told to replace.
     #[inline]
     fn spare(&self) -> bool {

@@ -7,6 +7,7 @@ mod baseline;
 mod bits;
 mod codes;
 mod grant;
+mod path;
 mod stream;
 
 use std::net::SocketAddr;
@@ -17,7 +18,8 @@ use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Outfit, Presence, SessionId, 
 pub use self::baseline::Baseline;
 pub use self::codes::Codes;
 pub use self::grant::{Grant, GrantKey};
-pub use self::stream::{Ack, CodedView, Entries, EntryBuffer, Roster, VIEW_OVERHEAD_BYTES};
+pub use self::path::{Bend, MAX_BENDS, MAX_OFF_REWIND_MM, Path};
+pub use self::stream::{Ack, CodedView, Coding, Entries, EntryBuffer, Roster, VIEW_OVERHEAD_BYTES};
 use crate::codec::{Reader, Rejected, Writer};
 use crate::secret::prefix;
 use crate::{Entropy, Key, assert_fits};
@@ -226,9 +228,18 @@ pub struct View {
     pub neighbours: Vec<Sighting>,
     /// Those who are still in view, and have to wait for their turn.
     pub unsighted: Vec<SessionId>,
+    /// The ways that were not straight, each with the index of the neighbour who came by it, in order.
+    pub paths: Vec<(usize, Path)>,
 }
 
 impl View {
+    /// Each of the neighbours, with the way that it came unless that was straight.
+    pub fn sightings(&self) -> impl Iterator<Item = (&Sighting, Option<&Path>)> {
+        let mut paths = self.paths.iter().peekable();
+        let all = self.neighbours.iter().enumerate();
+        all.map(move |(nth, it)| (it, paths.next_if(|it| it.0 == nth).map(|it| &it.1)))
+    }
+
     /// Everybody who is in view.
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
         self.neighbours.iter().map(|it| it.session).chain(self.unsighted.iter().copied())

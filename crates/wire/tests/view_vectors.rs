@@ -2,7 +2,8 @@
 
 use surefoot_game::SessionId;
 use surefoot_wire::view::{
-    Answer, Baseline, CodedView, Codes, Entries, EntryBuffer, Order, Roster, Sighting, Tile, Watch,
+    Answer, Baseline, Bend, CodedView, Codes, Coding, Entries, EntryBuffer, Order, Path, Roster,
+    Sighting, Tile, Watch,
 };
 use surefoot_wire::{Entropy, Key};
 
@@ -27,10 +28,11 @@ impl Vectors {
     }
 
     /// The handles after those of `sent` are gone.
-    fn add_view(&mut self, name: &str, tick: u32, sent: &[(Sighting, Option<(bool, &Baseline)>)]) {
+    fn add_view(&mut self, name: &str, tick: u32, sent: &[(Sighting, Coding)], path: Path) {
+        self.codes.has_paths = !path.is_straight();
         let mut buffer = [0; size_of::<EntryBuffer>()];
         let mut entries = Entries::new(&mut buffer, (tick, self.codes), 2, 2 - sent.len());
-        sent.iter().for_each(|(it, base)| assert!(entries.sighting(it, *base, self.views < 2)));
+        sent.iter().for_each(|(it, coding)| assert!(entries.sighting(it, *coding, &path)));
         (sent.len()..2).for_each(|_| entries.gone());
         self.codes = entries.better_codes();
         let (number, entries) = (self.views.wrapping_sub(1), entries.finish());
@@ -44,6 +46,7 @@ impl Vectors {
         assert!(
             read.neighbours.iter().eq(sent.iter().map(|(it, _)| it)) && read.unsighted.is_empty()
         );
+        assert!(read.sightings().all(|(_, it)| it.cloned().unwrap_or_default() == path));
     }
 }
 
@@ -68,9 +71,17 @@ fn the_document_holds_the_bytes_that_the_code_writes() {
     let later = Baseline::new(&second, 1_005, Some(&kept));
 
     let mut vectors = Vectors::default();
-    vectors.add_view("first view", 1_000, &[(first, None), (other, None)]);
-    vectors.add_view("second view", 1_005, &[(second, Some((false, &kept)))]);
-    vectors.add_view("third view", 1_015, &[(third, Some((true, &later)))]);
+    let (whole, straight) = (Coding::Whole { keep: true }, Path::default);
+    vectors.add_view("first view", 1_000, &[(first, whole), (other, whole)], straight());
+    let update = Coding::Update { which: false, base: &kept, keep: true };
+    vectors.add_view("second view", 1_005, &[(second, update)], straight());
+    let update = Coding::Update { which: true, base: &later, keep: false };
+    vectors.add_view("third view", 1_015, &[(third, update)], straight());
+    let fourth = Sighting { tick: 1_041, position_mm: [900, -200, 300], ..first };
+    let bends = [(1_031, [800, 150, 300]), (1_021, [-40, -200, 250])];
+    let bends = bends.map(|(tick, position_mm)| Bend { tick, position_mm }).into();
+    let path = Path { bends, is_cut: true };
+    vectors.add_view("fourth view", 1_040, &[(fourth, Coding::FollowUp(&kept))], path);
     let watch = Watch {
         session: SESSION,
         tile: Tile([-1, 2]),

@@ -142,9 +142,6 @@ func listAge(view *Event, time uint64) float64 {
 
 // judgeRanking: each view has all of the nearest, and keeps none that is hidden or too far.
 func (s *Story) judgeRanking(e *Event, nearest, wrong []uint64) {
-	if !budgetSuffices() {
-		return
-	}
 	if e.Scene.Slack == 0 && isCalmForViews(e.At-2, e.At) && slices.ContainsFunc(e.Scene.Figures, func(it Sight) bool { return sourceOf(it.ID) == crowd }) {
 		if checked["crowded"]++; !e.Scene.IsPartial && len(wrong) == 0 && len(nearest) >= quota-1 {
 			checked["ranked"]++

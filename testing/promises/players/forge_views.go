@@ -138,6 +138,7 @@ func init() {
 		"crowded-out":        func(r *Record) { eachOf(r, "view", func(e *Event) { e.Number = quota - 1 }) },
 		"neighbour-left-out": changeViews(func(it *View, other uint64) { it.InView = without(it.InView, other) }),
 		"starved-neighbour":  changeViews(func(it *View, other uint64) { it.Sighted = without(it.Sighted, other) }),
+		"moved-bend":         func(r *Record) { eachOf(r, "bend", func(e *Event) { e.Sight.Position[1]++ }) },
 		"over-budget":        changeViews(func(it *View, _ uint64) { it.Bytes = 1300 }),
 		"always-partial":     func(r *Record) { eachOf(r, "figures", func(e *Event) { e.Scene.IsPartial = true }) },
 		"never-ranked": func(r *Record) {

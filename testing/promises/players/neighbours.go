@@ -1,6 +1,6 @@
 package main
 
-// The judges of N2 and N3.
+// The judges of N2 to N4.
 
 import (
 	"math"
@@ -11,7 +11,7 @@ const nearest, alwaysSighted = 100, 16
 
 var budget float64 // Of the view servers, in bytes a second.
 
-// budgetSuffices tells whether N2 and the ranks of F4 are promised to a game that teleports so much.
+// budgetSuffices tells whether N2 is promised to a game that teleports so much.
 func budgetSuffices() bool { return budget >= 24_000 }
 
 // A ranking is 0.2 s old at most, and views are 50 ms apart at least.
@@ -31,10 +31,15 @@ func (s *Story) judgeViews(stories map[uint64]*Story) {
 		sightedAt := map[uint64]float64{}
 		views := slices.DeleteFunc(slices.Clone(s.of["view"]), func(e *Event) bool { return e.Client != watched.Client || e.Text != "" })
 		for i, e := range views {
+			isCalm := watched.Began+2 < e.At && e.At < watched.At-0.5 && isCalmForViews(e.At-2, e.At)
 			for _, id := range e.View.Sighted {
+				// A steady player is somewhere else at every step, so no straight line spans several reads.
+				if waited := e.At - sightedAt[id]; isLiving && isCalm && 0.25 < waited && slices.Contains(steady, id) {
+					s.hold("N4", !slices.Contains(e.View.Straight, id), e, "%d is drawn on one line for %.3f s", id, waited)
+				}
 				sightedAt[id] = e.At
 			}
-			if budgetSuffices() && watched.Began+2 < e.At && e.At < watched.At-0.5 && isCalmForViews(e.At-2, e.At) {
+			if budgetSuffices() && isCalm {
 				s.judgeView(e, views[i+1:min(len(views), i+1+viewsPerRanking)], steady, sightedAt)
 			}
 		}

@@ -249,6 +249,14 @@ func (s *Story) judgeSighted() {
 			times[e.Tick] = e.World.Now
 		}
 	}
+	ticksAt := map[Point][]uint64{}
+	for it, all := range ticks {
+		ticksAt[it.Position] = append(ticksAt[it.Position], all...)
+	}
+	for _, e := range s.of["bend"] {
+		isSaved := slices.ContainsFunc(ticksAt[e.Sight.Position], func(tick uint64) bool { return cmp.Or(times[tick], e.Sight.Time) == e.Sight.Time })
+		s.hold("N1", isSaved || s.mayBeUnseen(e.Sight.Time), e, "no saved state is at the bend %v", *e.Sight)
+	}
 	slices.SortStableFunc(s.of["sighted"], func(a, b *Event) int { return cmp.Compare(a.At, b.At) })
 	for _, e := range s.of["sighted"] {
 		it, promise := *e.Sight, map[bool]string{true: "W3", false: "V1"}[e.Text == "rewind"]

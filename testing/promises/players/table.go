@@ -25,10 +25,17 @@ func (s *Sighting) sight() Sight {
 	return Sight{s.session, uint64(s.tick), le.Uint64(s.bytes[:]), s.position}
 }
 
+// Path has bends, the latest first. Each has only an ID, a time and a position.
+type Path struct {
+	bends []Sight
+	isCut bool
+}
+
 type Handle struct {
 	last      Sighting
 	baselines [2]*Sighting
 	isSighted bool // In the latest view.
+	path      Path // To the last sighting.
 }
 
 type Table struct {
@@ -102,10 +109,27 @@ func (t *Table) take(stream uint32, number uint16, tick uint32, bits []byte) (pr
 }
 
 func (t *Table) decode(r *bitReader, tick uint32) {
-	timeCode, placeCode := r.bits(2), r.bits(4)
+	timeCode, groundCode, heightCode := r.bits(2), r.bits(4), r.bits(4)
+	placeCodes := [3]uint64{groundCode, heightCode, groundCode}
 	var byteCodes [8]uint64
 	for i := range byteCodes {
 		byteCodes[i] = r.bits(3)
+	}
+	hasPaths := r.bits(1) == 1
+	path := func(it Sighting) (path Path) {
+		for velocity := it.velocity; hasPaths && !path.isCut && r.bits(1) == 1; {
+			back := r.signed(5)
+			if path.isCut = back == 0; back < 0 || back > 0xffff || back > 0 && len(path.bends) == 16 {
+				panic("a path is too long")
+			} else if back > 0 {
+				for i := range it.position {
+					it.position[i] += r.signed(placeCodes[i]) - velocity[i]*back/16
+				}
+				it.tick -= uint32(back)
+				path.bends = append(path.bends, Sight{ID: it.session, Time: uint64(it.tick), Position: it.position})
+			}
+		}
+		return
 	}
 	for _, it := range t.handles {
 		if it != nil {
@@ -120,10 +144,9 @@ func (t *Table) decode(r *bitReader, tick uint32) {
 		}
 		it.tick, it.position = tick+it.lead, previous
 		r.replacements(&it.bytes)
-		return &Handle{it, [2]*Sighting{map[bool]*Sighting{true: &it}[keeps]}, true}
+		return &Handle{it, [2]*Sighting{map[bool]*Sighting{true: &it}[keeps]}, true, path(it)}
 	}
-	update := func(handle *Handle, replaces bool) {
-		which, keeps := r.bits(1), r.bits(1) == 1
+	update := func(handle *Handle, which uint64, keeps, replaces bool) {
 		if handle == nil || handle.baselines[which] == nil {
 			panic("it needs a baseline that the client lacks")
 		}
@@ -132,7 +155,7 @@ func (t *Table) decode(r *bitReader, tick uint32) {
 		it.tick = tick + it.lead
 		passed := int64(int32(it.tick - base.tick))
 		for i, from := range base.position {
-			if it.position[i] = from + base.velocity[i]*passed/16 + r.signed(placeCode); passed > 0 {
+			if it.position[i] = from + base.velocity[i]*passed/16 + r.signed(placeCodes[i]); passed > 0 {
 				if velocity := (it.position[i] - from) * 16 / passed; velocity == int64(int16(velocity)) {
 					it.velocity[i] = velocity
 				}
@@ -148,7 +171,7 @@ func (t *Table) decode(r *bitReader, tick uint32) {
 		if replaces {
 			r.replacements(&it.bytes)
 		}
-		if handle.last, handle.isSighted = it, true; keeps {
+		if handle.last, handle.isSighted, handle.path = it, true, path(it); keeps {
 			handle.baselines[1-which] = &it
 		}
 	}
@@ -160,11 +183,17 @@ func (t *Table) decode(r *bitReader, tick uint32) {
 		}
 		t.handles = append(t.handles, make([]*Handle, max(0, i+1-len(t.handles)))...)
 		if r.bits(1) == 0 {
-			update(t.handles[i], false)
+			update(t.handles[i], r.bits(1), r.bits(1) == 1, false)
 		} else if r.bits(1) == 1 {
 			t.handles[i] = nil
 		} else if r.bits(1) == 0 {
-			update(t.handles[i], true)
+			update(t.handles[i], r.bits(1), r.bits(1) == 1, true)
+		} else if r.bits(1) == 1 {
+			handle := t.handles[i]
+			if handle == nil || handle.baselines[0] == nil {
+				handle = &Handle{baselines: [2]*Sighting{{}}}
+			}
+			update(handle, 0, false, true)
 		} else {
 			old := t.handles[i]
 			// The page does not say what becomes of the other baselines. They stay if the session does.

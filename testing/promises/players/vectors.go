@@ -84,6 +84,7 @@ func checkViews(v map[string][]byte, expect Expect) {
 		{"first view", "7 1001 [100 -200 300] 0102030405060708 00 00;9223372036854775808 990 [-5000 0 0] 0000000000000000 00 55;"},
 		{"second view", "7 1006 [150 -200 271] ff02030405060708 00 00;"},
 		{"third view", "7 1015 [240 -199 220] fe02030405060709 66 00;"},
+		{"fourth view", "7 1041 [900 -200 300] 0102030405060708 00 00;{[{7 1031 0 [800 150 300]} {7 1021 0 [-40 -200 250]}] true}"},
 	} {
 		packet, got := v[it[0]], ""
 		body := openView(key, packet).b
@@ -92,6 +93,9 @@ func checkViews(v map[string][]byte, expect Expect) {
 			if handle != nil {
 				s := handle.last
 				got += fmt.Sprintf("%d %d %v %x %02x %02x;", s.session, s.tick, s.position, s.bytes[:8], s.bytes[8], s.bytes[31])
+				if handle.path.isCut {
+					got += fmt.Sprint(handle.path)
+				}
 			}
 		}
 		expect(it[0], got, it[1])

@@ -32,6 +32,8 @@ pub fn line(report: &Value) -> String {
         format!("each sent within {:.0} ms", get("/drawn/between_sightings_ms/max")),
         format!("the nearest 16 behind by p50 {p50:.0} ms, p99 {p99:.0}"),
         format!("{} jumps", get("/drawn/jumps")),
+        format!("{:.1}% of the nearest 32 sent", 100.0 * get("/nearest_share")),
+        format!("{} of {} off a rewind", get("/drawn/off_rewind"), get("/drawn/rewound")),
         format!(
             "the party missing in {} of {}",
             get("/drawn/favoured_missing"),
@@ -46,8 +48,10 @@ pub fn line(report: &Value) -> String {
 pub fn misses(trial: &str, report: &Value) -> Vec<&'static str> {
     let get = |pointer| number(&report["views"], pointer);
     let (in_view, bytes_per_s) = (get("/in_view"), get("/bytes_per_s"));
+    // One who comes straight back into view is a cut, where lines must be those of rewinds.
+    let is_smooth = get("/drawn/jumps") == 0.0 || trial == "crowd-shots";
     let mut wanted = vec![
-        (get("/drawn/count") > 0.0 && get("/drawn/jumps") == 0.0, "neighbours jumped"),
+        (get("/drawn/count") > 0.0 && is_smooth, "neighbours jumped"),
         (get("/unchecked") <= get("/checked") / 100.0, "over 1% of the sightings went unchecked"),
     ];
     let longest_wait_ms = get("/drawn/between_sightings_ms/max");
@@ -65,9 +69,16 @@ pub fn misses(trial: &str, report: &Value) -> Vec<&'static str> {
                 "they took over a third of whole ones",
             ),
         ],
-        "crowd-near" => vec![(
-            get("/drawn/nearest_16_behind_ms/p99") <= BEHIND_LIMIT_MS,
-            "the nearest 16 were over 130 ms behind",
+        "crowd-near" => vec![
+            (
+                get("/drawn/nearest_16_behind_ms/p99") <= BEHIND_LIMIT_MS,
+                "the nearest 16 were over 130 ms behind",
+            ),
+            (get("/nearest_share") >= 0.98, "the nearest 32 were not sent ten times a second"),
+        ],
+        "crowd-shots" => vec![(
+            get("/drawn/rewound") > 0.0 && get("/drawn/off_rewind") == 0.0,
+            "some were drawn over 10 cm from a rewind",
         )],
         "crowd-square" => vec![
             (number(report, "/sessions_joined") >= 20_000.0, "not every player got in"),

@@ -136,7 +136,11 @@ impl Feed {
 
     /// Keeps the board's snapshot and the history up to date, until another origin has taken the place
     /// of its own. Returns that one's game, and where to find it.
-    pub async fn follow(self, rewinder: &Rewinder) -> Result<(ServedGame, Bearings)> {
+    pub async fn follow(
+        self,
+        mut world: World,
+        rewinder: &Rewinder,
+    ) -> Result<(ServedGame, Bearings)> {
         let (sender, mut frames) = channel(QUEUED_FRAMES);
         let indexer = start_indexer(self.board.clone())?;
         let start = |server: SocketAddr| {
@@ -145,7 +149,7 @@ impl Feed {
         };
         let known = self.board.bearings.lock().servers.clone();
         let mut askers = BTreeMap::from_iter(known.into_iter().map(|it| (it, start(it))));
-        let (mut world, mut seeds) = (World::default(), self.seeds.iter().cycle());
+        let mut seeds = self.seeds.iter().cycle();
         loop {
             let patience = if askers.is_empty() { RETRY_AFTER } else { PATIENCE };
             let first = match tokio::time::timeout(patience, frames.recv()).await {

@@ -35,7 +35,7 @@ use surefoot_server::process;
 use surefoot_server::process::build;
 use surefoot_server::process::staging::{self, Release, Staging};
 use surefoot_service::{Reloaded, signals};
-use surefoot_view::{MAX_NEAREST, MIN_BYTES_PER_S, OfferSettings, Settings, ViewServer};
+use surefoot_view::{MAX_NEAREST, MIN_BYTES_PER_S, OfferSettings, Settings, ViewServer, World};
 use surefoot_wire::view::Range;
 use tokio::runtime::{Builder, Handle};
 
@@ -188,8 +188,9 @@ impl View {
             Arc::new(Rewinder::new(board.clone(), range, served.shards, (has_world_time, riding))?);
         let gateway = self.browsers.gateway(vec![from_this_machine(self.listen())]).await?;
         tracing::info!(players = %board.me.players, "serving views");
+        let world = if has_world_time { World::with_rewinds() } else { World::default() };
         tokio::select! {
-            ended = feed.follow(&rewinder) => {
+            ended = feed.follow(world, &rewinder) => {
                 let (successor, bearings) = ended?;
                 tracing::info!("a patch or a new cluster has come: starting afresh");
                 self.start_release(&successor, &bearings);

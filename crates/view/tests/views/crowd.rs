@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use surefoot_client::NeighbourEvent::Went;
 use surefoot_game::fixed::Rng;
-use surefoot_game::{SessionId, Tick};
-use surefoot_view::{Count, Settings};
+use surefoot_game::{SessionId, Tick, WorldTime};
+use surefoot_view::{Count, Frame, History, Question, Settings, World};
 use surefoot_wire::Secret;
-use surefoot_wire::view::GrantKey;
+use surefoot_wire::view::{GrantKey, MAX_OFF_REWIND_MM};
 
-use crate::rig::{PARTY, Rig, Server};
+use crate::rig::{HIDDEN, PARTY, Rig, Server, range};
 use crate::{last_view, scattered};
 
 fn at_20_hz(number: u16, nearest: usize) -> Server {
@@ -169,4 +169,70 @@ fn a_view_stays_full_while_its_neighbours_change_faster_than_it_is_acknowledged(
     });
     let sizes = Vec::from_iter(rig.views.iter().map(|(_, it)| it.sessions().count()));
     assert!(sizes.len() > 45 && sizes.iter().all(|it| (32..=40).contains(it)), "{sizes:?}");
+}
+
+#[test]
+fn any_view_that_arrives_names_the_nearest_32_of_a_crowd_that_keeps_teleporting() {
+    let (mut rig, mut rng, mut places) = (crowd(300, 100), Rng::new(3), BTreeMap::new());
+    rig.run(1_000, |rig| {
+        rig.down.retain(|_| !rng.one_in(5));
+        if rig.now.millis() % 200 == 0 {
+            let along = rig.players.iter_mut().flat_map(|(it, _)| &mut it.position_mm);
+            along.for_each(|mm| *mm = rng.between(0, 60_000));
+        }
+        places.insert(rig.players[0].0.tick.0 as u32, rig.players.clone());
+    });
+    // Players are ranked for every other view, so only the second half of each stay is judged.
+    let judged = Vec::from_iter(rig.views.iter().filter(|(_, it)| it.tick % 20 >= 10));
+    for (_, view) in &judged {
+        let mut players = places[&view.tick].clone();
+        let own = players.remove(0).0.position_mm;
+        players.sort_by_key(|(it, _)| it.distance_squared(own));
+        assert!(players[..32].iter().all(|(it, _)| view.sessions().any(|id| id == it.session)));
+    }
+    let bytes = rig.servers[0].watchers.counters()[Count::SentBytes];
+    assert!(judged.len() >= 30 && bytes <= 93_600, "{} views, {bytes} bytes", judged.len());
+}
+
+#[test]
+fn no_view_names_a_far_player_once_it_has_hidden() {
+    let mut rig = crowd(150, 100);
+    rig.run(200, sway);
+    for far in last_view(&rig).into_iter().skip(70).take(20) {
+        rig.players[far as usize].0.visibility = HIDDEN;
+        let hid_after = rig.players[0].0.tick.0 as u32;
+        rig.run(15, sway);
+        let mut later = rig.views.iter().filter(|(_, it)| it.tick > hid_after);
+        assert!(later.all(|(_, view)| view.sessions().all(|it| it.0 != far)));
+    }
+}
+
+#[test]
+fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_teleport() {
+    let (mut rig, mut rng) = (crowd(120, 100), Rng::new(5));
+    rig.servers[0].world = World::with_rewinds();
+    let mut history = History::new(rig.servers[0].name, range(), 1);
+    let (mut velocities, mut checked) = ([[0; 3]; 121], 0);
+    rig.run(700, |rig| {
+        for ((it, _), velocity) in rig.players.iter_mut().zip(&mut velocities).skip(1) {
+            if rng.one_in(40) {
+                *velocity = [rng.between(-100, 100), 0, rng.between(-100, 100)];
+            }
+            it.position_mm[1] += if rng.one_in(500) { 15_000 } else { 0 };
+            (0..3).for_each(|axis| it.position_mm[axis] += velocity[axis]);
+        }
+        if rig.now.millis().is_multiple_of(50) {
+            let mut frame = Frame::read(&rig.frames()[0]).unwrap();
+            frame.parts[0].read_at = WorldTime(rig.players[0].0.tick.0);
+            history.handle_frames(rig.now, [&frame]);
+        }
+        for drawn in rig.neighbours.iter() {
+            let (at_mm, time) = (drawn.position_mm.map(|mm| mm.round() as i64), drawn.tick);
+            let question = Question { at_mm, time, radius_mm: MAX_OFF_REWIND_MM + 1, limit: 9 };
+            let found = history.rewind(&question).players;
+            assert!(found.iter().any(|it| it.before.session == drawn.session), "{drawn:?}");
+            checked += 1;
+        }
+    });
+    assert!(checked > 60_000, "{checked}");
 }

@@ -8,7 +8,7 @@ use super::codes::{Codes, Lengths, length};
 use crate::Rejected;
 
 /// A velocity is in millimetres for so many ticks.
-const VELOCITY_TICKS: i64 = 16;
+pub(super) const VELOCITY_TICKS: i64 = 16;
 /// The orders of the codes of a whole sighting.
 const WHOLE_TICK_ORDER: u32 = 1;
 const WHOLE_POSITION_ORDER: u32 = 14;
@@ -31,16 +31,13 @@ impl Baseline {
     #[inline]
     pub fn new(sighting: &Sighting, view_tick: u32, base: Option<&Baseline>) -> Baseline {
         let &Sighting { tick, position_mm, appearance, outfit, .. } = sighting;
-        let mut velocity = [0; 3];
-        if let Some(base) = base.filter(|it| it.ticks_until(tick) > 0) {
-            velocity = std::array::from_fn(|axis| {
-                let way = position_mm[axis].wrapping_sub(base.position_mm[axis]);
-                let along = way.wrapping_mul(VELOCITY_TICKS) / base.ticks_until(tick);
-                along.try_into().unwrap_or(0)
-            });
-        }
-        let lead = tick.wrapping_sub(view_tick);
+        let (velocity, lead) = (velocity(sighting, base), tick.wrapping_sub(view_tick));
         Baseline { position_mm, velocity, tick, lead, appearance, outfit }
+    }
+
+    /// That of its sighting.
+    pub fn tick(&self) -> u32 {
+        self.tick
     }
 
     #[inline]
@@ -71,10 +68,10 @@ impl Baseline {
     ) {
         let slip = it.tick.wrapping_sub(view_tick).wrapping_sub(self.lead).cast_signed().into();
         out.put_signed(slip, codes.tick);
-        for (along, guess) in it.position_mm.into_iter().zip(self.guess_mm(it.tick)) {
-            out.put_signed(along.wrapping_sub(guess), codes.position);
-            lengths.position += length(along.wrapping_sub(guess));
-        }
+        let guess_mm = self.guess_mm(it.tick);
+        let errors = std::array::from_fn(|axis| it.position_mm[axis].wrapping_sub(guess_mm[axis]));
+        codes.put_errors(out, errors);
+        (0..3).for_each(|axis| lengths.position[axis % 2] += length(errors[axis]));
         let differences =
             std::array::from_fn(|at| it.appearance[at].wrapping_sub(self.appearance[at]));
         codes.put_differences(out, differences, &mut lengths.bytes);
@@ -90,21 +87,41 @@ impl Baseline {
         put_replacements(out, it, so_far.to_le_bytes(), &self.outfit);
     }
 
+    /// Makes a sighting of what [`read_differences`] gave.
     #[inline(always)]
-    pub(super) fn read(
-        &self,
-        bits: &mut BitReader,
-        (view_tick, codes): (u32, &Codes),
-        session: SessionId,
-    ) -> Result<Sighting, Rejected> {
-        let tick = view_tick.wrapping_add(self.lead).wrapping_add(bits.signed(codes.tick)? as u32);
-        let (mut position_mm, mut appearance) = (self.guess_mm(tick), self.appearance);
-        for along in &mut position_mm {
-            *along = along.wrapping_add(bits.signed(codes.position)?);
-        }
-        codes.add_differences(bits, &mut appearance)?;
-        Ok(Sighting { session, tick, position_mm, appearance, outfit: self.outfit })
+    pub(super) fn add_to(&self, it: &mut Sighting) {
+        it.tick = it.tick.wrapping_add(self.lead);
+        let guess_mm = self.guess_mm(it.tick);
+        it.position_mm =
+            std::array::from_fn(|axis| it.position_mm[axis].wrapping_add(guess_mm[axis]));
+        it.appearance =
+            std::array::from_fn(|at| it.appearance[at].wrapping_add(self.appearance[at]));
+        it.outfit = self.outfit;
     }
+}
+
+/// What [`Baseline::write`] wrote, as a sighting to which its baseline has yet to be added.
+#[inline(always)]
+pub(super) fn read_differences(
+    bits: &mut BitReader,
+    (view_tick, codes): (u32, &Codes),
+    session: SessionId,
+) -> Result<Sighting, Rejected> {
+    let tick = view_tick.wrapping_add(bits.signed(codes.tick)? as u32);
+    let (mut position_mm, mut appearance, outfit) = Default::default();
+    codes.add_errors(bits, &mut position_mm)?;
+    codes.add_differences(bits, &mut appearance)?;
+    Ok(Sighting { session, tick, position_mm, appearance, outfit })
+}
+
+/// On the way from `base` to a sighting.
+#[inline]
+pub(super) fn velocity(it: &Sighting, base: Option<&Baseline>) -> [i16; 3] {
+    let Some(base) = base.filter(|base| base.ticks_until(it.tick) > 0) else { return [0; 3] };
+    std::array::from_fn(|axis| {
+        let way = it.position_mm[axis].wrapping_sub(base.position_mm[axis]);
+        (way.wrapping_mul(VELOCITY_TICKS) / base.ticks_until(it.tick)).try_into().unwrap_or(0)
+    })
 }
 
 /// A sighting that needs no baseline. `origin_mm` is where the last such one of its view was.

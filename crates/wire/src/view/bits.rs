@@ -125,6 +125,14 @@ impl<'a> BitReader<'a> {
         self.take(1) == 1
     }
 
+    /// Takes the next bit only if it is 0, and says whether it was.
+    #[inline(always)]
+    pub fn pass_zero(&mut self) -> bool {
+        let is_zero = self.peek() & 1 == 0;
+        self.at += usize::from(is_zero);
+        is_zero
+    }
+
     pub fn wide(&mut self, count: u32) -> u64 {
         let low = count.min(32);
         self.take(low) | self.take(count - low) << low

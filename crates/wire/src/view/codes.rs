@@ -28,8 +28,11 @@ static BYTE_CODES: [[(u16, u8, u8); 256]; 8] = {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Codes {
     pub(super) tick: u32,
-    pub(super) position: u32,
+    /// Along the ground, and upwards.
+    position: [u32; 2],
     bytes: [u8; 8],
+    /// Whether a [`Path`](super::Path) follows each sighting.
+    pub has_paths: bool,
 }
 
 /// The summed lengths of the errors of one view's sightings.
@@ -37,7 +40,7 @@ pub struct Codes {
 pub(super) struct Lengths {
     pub sightings: u32,
     pub tick: u32,
-    pub position: u32,
+    pub position: [u32; 2],
     pub bytes: [u32; 8],
 }
 
@@ -53,33 +56,55 @@ pub(super) const fn length(value: i64) -> u32 {
 
 impl Default for Codes {
     fn default() -> Codes {
-        Codes { tick: 0, position: 10, bytes: [2; 8] }
+        Codes { tick: 0, position: [9; 2], bytes: [2; 8], has_paths: false }
     }
 }
 
 impl Codes {
-    pub(super) const BITS: u32 = 30;
+    pub(super) const BITS: u32 = 35;
 
     /// The best order is a little under the mean length. `None` if there was nothing to learn from.
-    pub(super) fn fitted_to(lengths: &Lengths) -> Option<Codes> {
+    pub(super) fn fitted_to(self, lengths: &Lengths) -> Option<Codes> {
         let order = |sum: u32, count: u32| (4 * sum).saturating_sub(count) / (4 * count);
         let count = Some(lengths.sightings).filter(|it| *it > 0)?;
         let of_byte = |sum| if sum == 0 { STILL } else { order(sum, count).min(RAW.into()) as u8 };
         Some(Codes {
             tick: order(lengths.tick, count).min(3),
-            position: order(lengths.position, 3 * count).min(15),
+            position: [order(lengths.position[0], 2 * count), order(lengths.position[1], count)]
+                .map(|it| it.min(15)),
             bytes: lengths.bytes.map(of_byte),
+            ..self
         })
     }
 
     pub(super) fn write(&self, out: &mut BitWriter) {
-        out.put((self.tick | self.position << 2).into(), 6);
+        out.put((self.tick | self.position[0] << 2 | self.position[1] << 6).into(), 10);
         self.bytes.iter().for_each(|code| out.put((*code).into(), 3));
+        out.put(self.has_paths.into(), 1);
     }
 
     pub(super) fn read(bits: &mut BitReader) -> Codes {
-        let (tick, position) = (bits.take(2) as u32, bits.take(4) as u32);
-        Codes { tick, position, bytes: [(); 8].map(|()| bits.take(3) as u8) }
+        let (tick, position) = (bits.take(2) as u32, [(); 2].map(|()| bits.take(4) as u32));
+        let bytes = [(); 8].map(|()| bits.take(3) as u8);
+        Codes { tick, position, bytes, has_paths: bits.flag() }
+    }
+
+    /// How far a position is from its guess.
+    #[inline(always)]
+    pub(super) fn put_errors(&self, out: &mut BitWriter, errors: [i64; 3]) {
+        (0..3).for_each(|axis| out.put_signed(errors[axis], self.position[axis % 2]));
+    }
+
+    #[inline(always)]
+    pub(super) fn add_errors(
+        &self,
+        bits: &mut BitReader,
+        to: &mut [i64; 3],
+    ) -> Result<(), Rejected> {
+        for (axis, along) in to.iter_mut().enumerate() {
+            *along = along.wrapping_add(bits.signed(self.position[axis % 2])?);
+        }
+        Ok(())
     }
 
     /// All ones in each byte for whose differences it has no code.

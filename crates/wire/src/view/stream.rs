@@ -5,9 +5,12 @@
 
 use surefoot_game::{SessionId, prefetch};
 
-use super::baseline::{Baseline, read_replacements, read_whole, write_whole};
+use super::baseline::{
+    Baseline, read_differences, read_replacements, read_whole, velocity, write_whole,
+};
 use super::bits::{BitReader, BitWriter};
 use super::codes::{Codes, Lengths};
+use super::path::{MAX_BENDS, MOST_BEND_BYTES, Path};
 use super::{MAX_HANDLES, Sighting, View};
 use crate::codec::{Reader, Writer};
 use crate::{MAX_PACKET_BYTES, Rejected};
@@ -17,7 +20,7 @@ pub const VIEW_OVERHEAD_BYTES: usize = 42;
 /// The most bits of entries that fit a datagram.
 const MOST_BITS: usize = 8 * (MAX_PACKET_BYTES - VIEW_OVERHEAD_BYTES);
 /// No entry is longer, and a [`BitWriter`] needs eight bytes beyond it.
-const SPARE_BYTES: usize = 128;
+const SPARE_BYTES: usize = 128 + MAX_BENDS * MOST_BEND_BYTES;
 const GONE_BITS: u32 = 3;
 
 /// The newest view that a client has taken, and which of the 16 before.
@@ -56,6 +59,30 @@ pub struct CodedView<'a> {
     pub is_partial: bool,
     /// From [`Entries::finish`].
     pub entries: &'a [u8],
+}
+
+/// How a sighting is coded.
+#[derive(Clone, Copy)]
+pub enum Coding<'a> {
+    /// With `keep`, the client makes it baseline 0.
+    #[expect(missing_docs, reason = "the variant explains them")]
+    Whole { keep: bool },
+    /// Against the client's baseline 0 or 1. With `keep`, the client makes it the other one.
+    #[expect(missing_docs, reason = "the variant explains them")]
+    Update { which: bool, base: &'a Baseline, keep: bool },
+    /// Against the handle's first baseline, which may be on its way still. A client that has lost that
+    /// passes over this.
+    FollowUp(&'a Baseline),
+}
+
+impl Coding<'_> {
+    /// What it is coded against.
+    pub fn base(&self) -> Option<&Baseline> {
+        match self {
+            Coding::Whole { .. } => None,
+            Coding::Update { base, .. } | Coding::FollowUp(base) => Some(base),
+        }
+    }
 }
 
 /// Where [`Entries`] are written.
@@ -103,30 +130,40 @@ impl<'a> Entries<'a> {
         self.out.put(0b111, GONE_BITS);
     }
 
-    /// Codes a sighting against the client's baseline 0 or 1, or else whole. With `keep`, the client
-    /// makes it the other baseline, or baseline 0. If it does not fit, the handle is unchanged instead.
+    /// `path` is sent only if the codes say so. If they do not fit, the handle is unchanged instead.
     #[inline]
-    pub fn sighting(&mut self, it: &Sighting, base: Option<(bool, &Baseline)>, keep: bool) -> bool {
+    pub fn sighting(&mut self, it: &Sighting, coding: Coding, path: &Path) -> bool {
         let mark = self.out.mark();
-        match base {
-            Some((which, base)) => {
-                let (slots, is_rare) = (
-                    u64::from(which) | u64::from(keep) << 1,
-                    base.needs_replacements(it, self.still_bytes),
-                );
+        let has_replacements = match coding {
+            Coding::Update { which, base, keep } => {
+                let slots = u64::from(which) | u64::from(keep) << 1;
+                let is_rare = base.needs_replacements(it, self.still_bytes);
                 match is_rare {
                     false => self.out.put(0b01 | slots << 2, 4),
                     true => self.out.put(0b0011 | slots << 4, 6),
                 }
-                base.write(&mut self.out, (self.tick, &self.codes), it, &mut self.lengths);
-                if is_rare {
-                    base.write_replacements(&mut self.out, it, self.still_bytes);
-                }
+                is_rare
             }
-            None => {
-                self.out.put(0b1011 | u64::from(keep) << 4, 5);
+            Coding::FollowUp(_) => {
+                self.out.put(0b11011, 5);
+                true
+            }
+            Coding::Whole { keep } => {
+                self.out.put(0b01011 | u64::from(keep) << 5, 6);
                 write_whole(&mut self.out, self.tick, self.origin_mm, it);
+                false
             }
+        };
+        if let Some(base) = coding.base() {
+            base.write(&mut self.out, (self.tick, &self.codes), it, &mut self.lengths);
+            if has_replacements {
+                base.write_replacements(&mut self.out, it, self.still_bytes);
+            }
+        }
+        if self.codes.has_paths && path.is_straight() {
+            self.out.put(0, 1);
+        } else if self.codes.has_paths {
+            path.write(&mut self.out, &self.codes, it.into(), velocity(it, coding.base()));
         }
         if self.out.len() + self.reserved_bits - 1 > MOST_BITS {
             self.out.go_back(mark);
@@ -134,7 +171,7 @@ impl<'a> Entries<'a> {
             return false;
         }
         self.reserved_bits -= 1;
-        if base.is_none() {
+        if coding.base().is_none() {
             self.origin_mm = it.position_mm;
         }
         true
@@ -147,7 +184,7 @@ impl<'a> Entries<'a> {
 
     /// The codes that would have suited this view, and will probably suit the next.
     pub fn better_codes(&self) -> Codes {
-        Codes::fitted_to(&self.lengths).unwrap_or(self.codes)
+        self.codes.fitted_to(&self.lengths).unwrap_or(self.codes)
     }
 
     /// The bytes for [`CodedView::entries`].
@@ -164,6 +201,18 @@ pub struct Roster {
     baselines: Vec<[Option<Baseline>; 2]>,
     /// Those of the last stream, who count as in view until the new one has named everybody.
     carried: Vec<SessionId>,
+    /// A load generator has thousands of rosters, whose baselines fit no cache. So the plain updates of a
+    /// view are completed last, when theirs have been fetched.
+    updates: Vec<Update>,
+}
+
+#[derive(Clone, Copy)]
+struct Update {
+    /// Its index among the view's neighbours.
+    nth: u16,
+    handle: u16,
+    which: bool,
+    keep: bool,
 }
 
 impl Roster {
@@ -200,22 +249,30 @@ impl Roster {
     }
 
     fn read_entries(&mut self, coded: &CodedView) -> Result<View, Rejected> {
-        // A load generator has thousands of rosters.
-        prefetch(&self.baselines[..]);
+        prefetch(&self.sessions[..]);
+        self.updates.clear();
         let (mut bits, mut origin_mm) = (BitReader::new(coded.entries), [0; 3]);
         let neighbours = Vec::with_capacity(coded.entries.len() / 6);
         let unsighted = Vec::with_capacity(self.sessions.len());
-        let mut view = View { tick: coded.tick, neighbours, unsighted };
+        let mut view = View { tick: coded.tick, neighbours, unsighted, paths: Vec::new() };
         let (codes, mut handle) = (Codes::read(&mut bits), 0);
         while handle < self.sessions.len() || !bits.has_ended() {
             if bits.flag() {
-                let sighting =
-                    self.read_entry(&mut bits, handle, (coded.tick, &codes), &mut origin_mm)?;
-                view.neighbours.extend(sighting);
+                self.read_entry(&mut bits, handle, &codes, &mut origin_mm, &mut view)?;
             } else {
                 view.unsighted.extend(self.sessions.get(handle).copied().flatten());
             }
             handle += 1;
+        }
+        for &Update { nth, handle, which, keep } in &self.updates {
+            let (sighting, baselines) =
+                (&mut view.neighbours[usize::from(nth)], &mut self.baselines[usize::from(handle)]);
+            let base = baselines[usize::from(which)].as_ref().ok_or(Rejected::Malformed)?;
+            base.add_to(sighting);
+            if keep {
+                baselines[usize::from(!which)] =
+                    Some(Baseline::new(sighting, coded.tick, Some(base)));
+            }
         }
         Ok(view)
     }
@@ -225,9 +282,10 @@ impl Roster {
         &mut self,
         bits: &mut BitReader,
         handle: usize,
-        (tick, codes): (u32, &Codes),
+        codes: &Codes,
         origin_mm: &mut [i64; 3],
-    ) -> Result<Option<Sighting>, Rejected> {
+        view: &mut View,
+    ) -> Result<(), Rejected> {
         if handle >= MAX_HANDLES {
             return Err(Rejected::Malformed);
         } else if handle >= self.sessions.len() {
@@ -235,28 +293,61 @@ impl Roster {
             self.baselines.resize(handle + 1, [None; 2]);
         }
         let (session, baselines) = (&mut self.sessions[handle], &mut self.baselines[handle]);
-        let is_rare = bits.flag();
+        let (tick, is_rare) = (view.tick, bits.flag());
         if is_rare && bits.flag() {
             (*session, *baselines) = (None, [None; 2]);
-            return Ok(None);
-        } else if is_rare && bits.flag() {
+            return Ok(());
+        }
+        let (sighting, which, keep) = if !(is_rare && bits.flag()) {
+            let (which, keep) = (bits.flag(), bits.flag());
+            let session = session.ok_or(Rejected::Malformed)?;
+            let mut sighting = read_differences(bits, (tick, codes), session)?;
+            if !is_rare && (!codes.has_paths || bits.pass_zero()) {
+                if keep {
+                    prefetch(baselines)
+                } else {
+                    prefetch(&baselines[usize::from(which)])
+                }
+                let (nth, handle) = (view.neighbours.len() as u16, handle as u16);
+                self.updates.push(Update { nth, handle, which, keep });
+                view.neighbours.push(sighting);
+                return Ok(());
+            }
+            baselines[usize::from(which)]
+                .as_ref()
+                .ok_or(Rejected::Malformed)?
+                .add_to(&mut sighting);
+            if is_rare {
+                read_replacements(bits, &mut sighting);
+            }
+            (sighting, Some(usize::from(which)), keep)
+        } else if bits.flag() {
+            let mut sighting = read_differences(bits, (tick, codes), session.unwrap_or_default())?;
+            baselines[0].unwrap_or_default().add_to(&mut sighting);
+            read_replacements(bits, &mut sighting);
+            (sighting, Some(0), false)
+        } else {
             let (keep, sighting) = (bits.flag(), read_whole(bits, tick, *origin_mm)?);
             (*session, *origin_mm) = (Some(sighting.session), sighting.position_mm);
-            if keep {
-                baselines[0] = Some(Baseline::new(&sighting, tick, None));
-            }
-            return Ok(Some(sighting));
+            (sighting, None, keep)
+        };
+        let base = which.and_then(|it| baselines[it].as_ref());
+        let mut path = Path::default();
+        if codes.has_paths {
+            path = Path::read(bits, codes, (&sighting).into(), velocity(&sighting, base))?;
         }
-        let (which, keep) = (bits.take(1) as usize, bits.flag());
-        let (session, base) = session.zip(baselines[which].as_ref()).ok_or(Rejected::Malformed)?;
-        let mut sighting = base.read(bits, (tick, codes), session)?;
-        if is_rare {
-            read_replacements(bits, &mut sighting);
+        if which.is_some() && base.is_none() {
+            view.unsighted.extend(*session);
+            return Ok(());
         }
         if keep {
-            baselines[1 - which] = Some(Baseline::new(&sighting, tick, Some(base)));
+            baselines[which.map_or(0, |it| 1 - it)] = Some(Baseline::new(&sighting, tick, base));
         }
-        Ok(Some(sighting))
+        if !path.is_straight() {
+            view.paths.push((view.neighbours.len(), path));
+        }
+        view.neighbours.push(sighting);
+        Ok(())
     }
 }
 
@@ -278,7 +369,8 @@ mod tests {
         let mut buffer = [0; size_of::<EntryBuffer>()];
         let mut entries =
             Entries::new(&mut buffer, (0, Codes::default()), MAX_HANDLES, MAX_HANDLES - 99);
-        let fits = |it: &Sighting| entries.sighting(it, None, true);
+        let fits =
+            |it: &Sighting| entries.sighting(it, Coding::Whole { keep: true }, &Path::default());
         let sent = Vec::from_iter((0..99).map(longest).filter(fits));
         (99..MAX_HANDLES).for_each(|_| entries.gone());
         let entries = entries.finish();

@@ -16,9 +16,9 @@ use super::figures::FigureJudge;
 use super::judge::{Judge, Received, ViewTally};
 use super::ledger::{Ledger, Page};
 use super::screen::Screen;
-use crate::Scenario;
 use crate::link::{Link, Way};
 use crate::scenario::Network;
+use crate::{NEVER, Scenario};
 
 /// Each watcher gets a turn this often, as it would at each of a game's frames.
 const FRAME: Duration = Duration::from_micros(16_667);
@@ -28,6 +28,8 @@ const JUDGE_AFTER: Duration = Duration::from_millis(100);
 const JUDGE_WITHIN: Duration = Duration::from_secs(3);
 /// A player who has had no state for this long is not playing, and is owed no view.
 const PLAYING_WITHIN: Duration = Duration::from_millis(250);
+/// Two views that come closer together, give or take a frame, share a tenth of a second.
+const HALF_A_TENTH: Duration = Duration::from_millis(75);
 /// Datagrams wait in the caller's socket meanwhile, and that wait counts as staleness.
 const TURNS_PER_ADVANCE: usize = 512;
 
@@ -61,6 +63,8 @@ struct Seat {
     /// It is read at each frame, as a game reads its socket.
     link: Option<Link>,
     screen: Option<Box<Screen>>,
+    /// If its next view is to be ranked: when the last one came, and who was sent in it.
+    last_sent: Option<(Time, Vec<SessionId>)>,
 }
 
 impl<G: Game> Audience<G> {
@@ -94,9 +98,10 @@ impl<G: Game> Audience<G> {
                 pages,
                 recent: HashMap::default(),
                 measure_from,
-                ranked_at: Time(0),
                 tally: <_>::default(),
                 figures,
+                ranking: <_>::default(),
+                truths: Vec::new(),
             },
             rng: Rng::new(scenario.seed ^ part as u64),
             packet: Vec::new(),
@@ -117,7 +122,9 @@ impl<G: Game> Audience<G> {
         if !seat.page.mtu.carries(from, packet) {
             self.judge.tally.too_large += 1;
         } else if let Some(link) = &mut seat.link {
-            link.enter(now, Way::Down, from, packet);
+            if link.enter(now, Way::Down, from, packet) == NEVER {
+                seat.screen.iter_mut().for_each(|it| it.note_loss(now));
+            }
         } else {
             let taken = seat.take(now, from, packet, &mut self.judge);
             self.unjudged.extend(taken.map(|it| (now + JUDGE_AFTER, it)));
@@ -159,9 +166,10 @@ impl<G: Game> Audience<G> {
                 let session = page.session;
                 let watcher = Watcher::new(self.servers.clone(), self.rng.any()).with_figures();
                 let link = self.network.as_ref().map(|it| Link::new(it, &mut self.rng));
-                let (screen, served, figures_at) =
-                    (page.watching.draws.then(Box::default), None, None);
-                let seat = Seat { page, watcher, served, figures_at, framed_at: now, link, screen };
+                let (screen, framed_at) = (page.watching.draws.then(Box::default), now);
+                let (served, figures_at, last_sent) = (None, None, None);
+                let seat =
+                    Seat { page, watcher, served, figures_at, framed_at, link, screen, last_sent };
                 self.seats.insert(session, seat);
                 self.turns.push_back((now + FRAME, session));
             }
@@ -232,16 +240,23 @@ impl Seat {
         now: Time,
         from: SocketAddr,
         packet: &mut [u8],
-        Judge { tally, measure_from, .. }: &mut Judge<G>,
+        judge: &mut Judge<G>,
     ) -> Option<Received> {
         let by = self.page.session;
         let Ok(Some(view)) = self.watcher.handle_datagram(now, from, packet) else {
             let view = self.watcher.take_figures().filter(|it| it.sessions().next().is_some())?;
             self.figures_at = Some(now);
-            return Some(Received { by, at: now, view, is_of_figures: true });
+            return Some(Received { by, at: now, view, is_of_figures: true, just_sent: None });
         };
         self.served.iter_mut().for_each(|(_, at)| *at = now);
         self.screen.iter_mut().for_each(|it| it.handle_view(now, &view));
+        let just_sent = self.last_sent.take();
+        let just_sent =
+            just_sent.map(|(at, sent)| if now - at < HALF_A_TENTH { sent } else { Vec::new() });
+        if judge.picks_for_ranking(now) {
+            self.last_sent = Some((now, view.neighbours.iter().map(|it| it.session).collect()));
+        }
+        let Judge { tally, measure_from, .. } = judge;
         tally.views += 1;
         tally.bytes += packet.len() as u64;
         if now >= *measure_from {
@@ -249,6 +264,6 @@ impl Seat {
             tally.timed.sightings += view.neighbours.len() as u64;
             tally.timed.in_view += (view.neighbours.len() + view.unsighted.len()) as u64;
         }
-        Some(Received { by, at: now, view, is_of_figures: false })
+        Some(Received { by, at: now, view, is_of_figures: false, just_sent })
     }
 }

@@ -42,7 +42,7 @@ impl FigureJudge {
             self.ranked_at = *at;
             let list = |source| self.herd.list(source, WorldTime(newest.tick.0));
             let all = (0..self.herd.sources()).flat_map(list);
-            self.tally.rank(&true_nearest(sight, viewer, all), view);
+            self.tally.rank(&true_nearest(sight, viewer, all), view, &[]);
         }
     }
 }

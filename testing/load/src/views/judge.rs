@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::Serialize;
-use surefoot_client::{Sighting, View};
-use surefoot_game::{Game, Presence, SessionId, Time};
+use surefoot_client::{Bend, Sighting, View};
+use surefoot_game::{Game, Presence, SessionId, TICK, Time};
 use surefoot_wire::view::Range;
 
 use super::figures::FigureJudge;
@@ -15,12 +15,12 @@ use super::ledger::{Entry, Page};
 use super::screen::{ScreenReport, ScreenTally};
 use crate::tally::Spread;
 
-/// So many of the nearest must be in every view.
+/// So many of the nearest must be sent ten times a second.
 const NEAREST: usize = 32;
 /// Finding the true nearest means looking at every player, so only one view in this long is used.
 const RANK_EVERY: Duration = Duration::from_millis(25);
-/// Or in this long for each player, if that is longer.
-const RANK_EVERY_PER_PLAYER: Duration = Duration::from_micros(10);
+/// For each so many players, one more of those views comes from one moment, and shares that look.
+const PLAYERS_PER_RANK: usize = 2_500;
 
 /// A view, who got it and when.
 pub(super) struct Received {
@@ -28,6 +28,8 @@ pub(super) struct Received {
     pub at: Time,
     pub view: View,
     pub is_of_figures: bool,
+    /// If it is to be ranked: who else the client has been sent within the same tenth of a second.
+    pub just_sent: Option<Vec<SessionId>>,
 }
 
 /// What an audience has counted.
@@ -127,16 +129,39 @@ pub(super) struct Judge<G> {
     /// the ledger's pages are in other cores' caches.
     pub recent: HashMap<SessionId, Entry>,
     pub measure_from: Time,
-    pub ranked_at: Time,
     pub tally: ViewTally,
     pub figures: Option<FigureJudge>,
+    pub ranking: Ranking,
+    /// The saved states of one view's neighbours.
+    pub truths: Vec<Option<Entry>>,
+}
+
+/// Which views are ranked, and against whom.
+#[derive(Default)]
+pub(super) struct Ranking {
+    due_at: Time,
+    left: usize,
+    /// Every player at that moment.
+    everyone: (Time, Vec<Presence>),
+}
+
+impl<G> Judge<G> {
+    /// Whether the view after one that has just come is to be ranked.
+    pub fn picks_for_ranking(&mut self, now: Time) -> bool {
+        let ranking = &mut self.ranking;
+        if now >= ranking.due_at.max(self.measure_from) {
+            ranking.left = self.pages.len().div_ceil(PLAYERS_PER_RANK);
+            ranking.due_at = now + RANK_EVERY * ranking.left as u32;
+        }
+        ranking.left.checked_sub(1).inspect(|left| ranking.left = *left).is_some()
+    }
 }
 
 impl<G: Game> Judge<G> {
     /// Returns false, and counts nothing, if it `may_wait` and a player in the view has yet to hear
     /// of its own state.
     pub fn judge(&mut self, received: &Received, may_wait: bool) -> bool {
-        let Received { by, at, view, is_of_figures } = received;
+        let Received { by, at, view, is_of_figures, just_sent } = received;
         let mut is_early = false;
         let mut saved = |session, tick| {
             if let Some(it) =
@@ -150,7 +175,8 @@ impl<G: Game> Judge<G> {
         };
         let viewer = saved(*by, view.tick);
         let players = view.neighbours.iter().filter(|_| !is_of_figures);
-        let others: Vec<_> = players.map(|it| saved(it.session, it.tick)).collect();
+        self.truths.clear();
+        self.truths.extend(players.map(|it| saved(it.session, it.tick)));
         if is_early && may_wait {
             return false;
         }
@@ -158,13 +184,13 @@ impl<G: Game> Judge<G> {
             figures.judge(&*self.game, viewer.as_ref().map(|it| &it.presence), received);
             return true;
         }
-        for (sighting, other) in view.neighbours.iter().zip(others) {
+        for (sighting, other) in view.neighbours.iter().zip(&self.truths) {
             let figure = self.figures.as_ref().and_then(|it| it.herd.streamed(sighting));
             if figure.is_some_and(|(it, _)| Sighting::from(&it) == *sighting) {
                 self.tally.players.count(*by, sighting, Some("a figure in a player's place"));
                 continue;
             }
-            let (Some(viewer), Some(other)) = (viewer, other) else {
+            let (Some(viewer), Some(other)) = (&viewer, other) else {
                 self.tally.players.unchecked += 1;
                 continue;
             };
@@ -174,21 +200,36 @@ impl<G: Game> Judge<G> {
                 self.tally.players.staleness.record(*at - other.made_at);
             }
         }
-        let every = RANK_EVERY.max(RANK_EVERY_PER_PLAYER * self.pages.len() as u32);
-        let is_ranked = *at >= self.measure_from && *at - self.ranked_at >= every;
-        if let Some(viewer) = viewer.filter(|_| is_ranked) {
-            self.ranked_at = *at;
-            self.rank(&viewer, view);
+        for (nth, path) in &view.paths {
+            path.bends.iter().for_each(|bend| self.judge_bend(*by, &view.neighbours[*nth], bend));
+        }
+        if let Some((viewer, just_sent)) = viewer.zip(just_sent.as_ref()) {
+            self.rank(&viewer, view, just_sent);
         }
         true
     }
 
+    fn judge_bend(&mut self, by: SessionId, to: &Sighting, &Bend { tick, position_mm }: &Bend) {
+        let page = self.pages.get(&to.session);
+        match page.and_then(|it| Some(it.trail.lock().saved(tick)?.presence.position_mm)) {
+            None => self.tally.players.unchecked += 1,
+            Some(saved_mm) => {
+                let why = (saved_mm != position_mm).then_some("as a bend that was not saved");
+                self.tally.players.count(by, &Sighting { tick, position_mm, ..*to }, why);
+            }
+        }
+    }
+
     /// Finds the true nearest by brute force, at the moment of the viewer's own state in the view.
-    fn rank(&mut self, Entry { presence: viewer, made_at, .. }: &Entry, view: &View) {
-        let everyone = self.pages.values().filter(|page| page.session != viewer.session);
-        let then =
-            everyone.filter_map(|page| page.trail.lock().around(*made_at).map(|it| it.presence));
-        self.tally.players.rank(&true_nearest(sight(&*self.game), viewer, then), view);
+    fn rank(&mut self, viewer: &Entry, view: &View, just_sent: &[SessionId]) {
+        let (Entry { presence: viewer, made_at, .. }, (at, everyone)) =
+            (viewer, &mut self.ranking.everyone);
+        if (*made_at - *at).max(*at - *made_at) >= TICK {
+            let then = |page: &Arc<Page>| page.trail.lock().around(*made_at).map(|it| it.presence);
+            (*at, *everyone) = (*made_at, self.pages.values().filter_map(then).collect());
+        }
+        let others = everyone.iter().filter(|it| it.session != viewer.session).copied();
+        self.tally.players.rank(&true_nearest(sight(&*self.game), viewer, others), view, just_sent);
     }
 }
 
@@ -242,8 +283,10 @@ impl Sightings {
         }
     }
 
-    pub fn rank(&mut self, nearest: &[SessionId], view: &View) {
-        let was_sent = |id: &&SessionId| view.sessions().any(|it| it == **id);
+    pub fn rank(&mut self, nearest: &[SessionId], view: &View, just_sent: &[SessionId]) {
+        let was_sent = |id: &&SessionId| {
+            view.neighbours.iter().any(|it| it.session == **id) || just_sent.contains(id)
+        };
         self.nearest += nearest.len() as u64;
         self.nearest_received += nearest.iter().filter(was_sent).count() as u64;
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::Serialize;
+use surefoot_check::rewind::on_the_line;
 use surefoot_client::{Neighbour, Neighbours, View};
 use surefoot_game::{Game, Presence, SessionId, TICK, Time};
 use surefoot_wire::Key;
-use surefoot_wire::view::{Answer, Range, Roster};
+use surefoot_wire::view::{Answer, MAX_OFF_REWIND_MM, Range, Roster};
 
 use super::judge::{Judge, Quantiles};
 use super::ledger::Page;
@@ -22,9 +23,14 @@ const FASTEST: f64 = 2.001;
 const SCAN_EVERY: Duration = Duration::from_secs(1);
 /// One who has had a priority, in range and unhidden, for so long must be drawn.
 const OWED_AFTER: Duration = Duration::from_millis(900);
+/// A rewind's line joins two reads, which are five ticks apart unless one of them is late.
+const LONGEST_REWIND_LINE: u32 = 8;
+/// For so long after a lost view, a line may be drawn that has lacked it.
+const LOSS_SHOWS_FOR: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub(super) struct Screen {
+    lost_at: Option<Time>,
     neighbours: Neighbours,
     drawn_at: Time,
     last_ticks: HashMap<SessionId, f64>,
@@ -51,6 +57,8 @@ pub(super) struct ScreenTally {
     between_sightings: Spread,
     favoured: u64,
     favoured_missing: u64,
+    rewound: u64,
+    off_rewind: u64,
 }
 
 /// The report's `views.drawn`. `docs/views.md` explains each key.
@@ -67,6 +75,8 @@ pub struct ScreenReport {
     pub between_sightings_ms: Quantiles,
     pub favoured: u64,
     pub favoured_missing: u64,
+    pub rewound: u64,
+    pub off_rewind: u64,
 }
 
 impl Screen {
@@ -85,6 +95,10 @@ impl Screen {
         for at in earlier.into_values().filter(|at| *at >= judge.measure_from) {
             judge.tally.screens.between_sightings.record(now - at);
         }
+    }
+
+    pub fn note_loss(&mut self, now: Time) {
+        self.lost_at = Some(now);
     }
 
     pub fn handle_view(&mut self, now: Time, view: &View) {
@@ -108,6 +122,8 @@ impl Screen {
         if now < judge.measure_from {
             return;
         }
+        let owes_rewinds = judge.game.surroundings().is_some()
+            && self.lost_at.is_none_or(|at| now - at >= LOSS_SHOWS_FOR);
         drawn.sort_by_cached_key(|it| viewer.distance_squared(it.position_mm.map(|mm| mm as i64)));
         for (place, it) in drawn.iter().enumerate() {
             let (tally, is_foremost) = (&mut judge.tally.screens, place < FOREMOST);
@@ -119,6 +135,12 @@ impl Screen {
             tally.jumps += u64::from(is_jump);
             tally.foremost += u64::from(is_foremost);
             tally.foremost_halts += u64::from(is_foremost && step == Some(0.0));
+            if let Some(is_off) =
+                other.filter(|_| owes_rewinds).and_then(|page| is_off_rewind(page, it))
+            {
+                tally.rewound += 1;
+                tally.off_rewind += u64::from(is_off);
+            }
             let Some(Truth { saved_at, error_mm }) = truth else { continue };
             let (behind, error) = match is_foremost {
                 true => (&mut tally.foremost_behind, &mut tally.foremost_error),
@@ -156,6 +178,27 @@ impl Screen {
     }
 }
 
+/// Whether no line that a rewind could have passes close to where it is drawn. `None` if the ledger
+/// lacks one of those lines.
+fn is_off_rewind(page: &Page, drawn: &Neighbour) -> Option<bool> {
+    let (trail, tick) = (page.trail.lock(), drawn.tick as i64 as u32);
+    let time = trail.saved(tick)?.presence.tick.0 as f64 + drawn.tick.fract();
+    let at_mm = drawn.position_mm.map(|mm| mm.round() as i64);
+    for back in 0..LONGEST_REWIND_LINE {
+        for on in 1..=LONGEST_REWIND_LINE - back {
+            let [from, to] =
+                [tick.wrapping_sub(back), tick.wrapping_add(on)].map(|it| trail.saved(it));
+            let placed = on_the_line(&from?.presence, &to?.presence, time);
+            let is_there =
+                drawn.tick.fract() == 0.0 && back == 0 && from?.presence.position_mm == at_mm;
+            if is_there || placed.distance_squared(at_mm) <= MAX_OFF_REWIND_MM.pow(2) {
+                return Some(false);
+            }
+        }
+    }
+    Some(true)
+}
+
 /// What a player's own client knows of the moment at which it is drawn.
 struct Truth {
     /// When that moment's input reached its owner. It was saved a little later.
@@ -190,6 +233,8 @@ impl ScreenTally {
         self.between_sightings.merge(&other.between_sightings);
         self.favoured += other.favoured;
         self.favoured_missing += other.favoured_missing;
+        self.rewound += other.rewound;
+        self.off_rewind += other.off_rewind;
     }
 
     /// `None` if nobody drew anybody.
@@ -205,6 +250,8 @@ impl ScreenTally {
             between_sightings_ms: Quantiles::of(&self.between_sightings),
             favoured: self.favoured,
             favoured_missing: self.favoured_missing,
+            rewound: self.rewound,
+            off_rewind: self.off_rewind,
         })
     }
 }
@@ -225,6 +272,9 @@ impl fmt::Display for ScreenReport {
             ("between two sightings", "ms", &self.between_sightings_ms),
         ] {
             writeln!(f, "  {what}: p50 {p50:.0} {unit}, p99 {p99:.0}, max {max:.0}")?;
+        }
+        if self.rewound > 0 {
+            writeln!(f, "  over 10 cm from a rewind: {} of {}", self.off_rewind, self.rewound)?;
         }
         write!(f, "  with a priority: {favoured_missing} of {favoured} were missing")
     }

@@ -76,10 +76,12 @@ pub(crate) fn run(rng: Rng, outcome: Outcome) -> Outcome {
 }
 
 impl ViewServer {
-    fn new(index: usize, settings: Settings, rng: &mut Rng) -> ViewServer {
+    fn new(index: usize, settings: Settings, players: &Players, rng: &mut Rng) -> ViewServer {
         let watchers =
             Watchers::new(Settings { address: address_of(index), ..settings }, rng.bytes());
-        ViewServer { world: World::default(), snapshot: Snapshot::default(), watchers }
+        let world =
+            if players.have_world_time() { World::with_rewinds() } else { World::default() };
+        ViewServer { world, snapshot: Snapshot::default(), watchers }
     }
 }
 
@@ -105,17 +107,19 @@ impl Scene {
         }));
         let mut events = EventQueue::new();
         [Event::Tick, Event::Strike].into_iter().for_each(|event| events.add(Time(0), event));
+        let (loss, server) = (rng.one_of([0.0, 0.02, 0.3]), Server::new(&mut rng));
+        let players = Players::new(count, &mut rng);
         Scene {
             now: Time(0),
             events,
-            loss: rng.one_of([0.0, 0.02, 0.3]),
+            loss,
             settings,
-            server: Server::new(&mut rng),
+            server,
             views: (0..views)
-                .map(|it| Machine::new(ViewServer::new(it, settings, &mut rng)))
+                .map(|it| Machine::new(ViewServer::new(it, settings, &players, &mut rng)))
                 .collect(),
             watchers,
-            judge: Judge::new(Players::new(count, &mut rng), settings),
+            judge: Judge::new(players, settings),
             fingerprint: DefaultHasher::new(),
             rng,
             outcome,
@@ -190,6 +194,7 @@ impl Scene {
             for (to, packet) in sent {
                 (now, &packet).hash(&mut self.fingerprint);
                 self.judge.judge_bytes(now, process, to, &packet)?;
+                self.judge.judge_sent(now, to, &packet)?;
                 self.send(|| Event::Down(to, view, packet.clone()));
             }
         }
@@ -224,7 +229,8 @@ impl Scene {
         let (until, view) =
             (now + rng.any_scale_millis(30..=2_500), rng.within(0..self.views.len()));
         let what = if rng.chance(0.5) {
-            self.views[view].restart(until, ViewServer::new(view, self.settings, rng));
+            self.views[view]
+                .restart(until, ViewServer::new(view, self.settings, &self.judge.players, rng));
             "dead"
         } else {
             self.views[view].frozen_until = until;

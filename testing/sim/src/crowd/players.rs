@@ -42,6 +42,16 @@ impl Players {
         Players { count, seed: rng.number(), spread_mm, centre_mm }
     }
 
+    /// Whether view servers are to take them for the players of a game that can be rewound.
+    pub fn have_world_time(&self) -> bool {
+        self.seed % 2 == 1
+    }
+
+    /// Another player's state in the read that has this one.
+    pub fn beside(&self, known: &Presence, other: SessionId) -> Presence {
+        self.after(other.0 & 0xffff, known.tick.0 - self.first_tick(known.session.0 & 0xffff))
+    }
+
     pub fn all(&self, now: Time) -> Vec<(Presence, Key)> {
         (0..self.count).map(|nth| self.now(nth, now)).map(|it| (it, key_of(it.session))).collect()
     }

@@ -106,7 +106,7 @@ impl Server {
 impl View {
     pub fn new(index: usize, rng: &mut Rng) -> View {
         let (address, interval) = (address_of(index), Duration::from_millis(100));
-        let (range, bytes_per_s) = (range(), 24_000);
+        let (range, bytes_per_s) = (range(), 9_000);
         let settings =
             Settings { address, range, nearest: 32, nearest_figures: 32, bytes_per_s, interval };
         View {
