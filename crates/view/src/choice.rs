@@ -1,7 +1,7 @@
 //! Who is in one client's view, and in what order: by the game's priority, and then by distance.
 
-use surefoot_game::{Presence, Riding, SessionId};
-use surefoot_wire::view::{Range, Tile};
+use surefoot_game::{MAX_VIEW_RANGE_MM, Presence, Riding, SessionId};
+use surefoot_wire::view::{MAX_HANDLES, Range, Tile};
 
 use crate::Snapshot;
 use crate::mounts::add_mounts;
@@ -15,6 +15,10 @@ const SWEPT_IN_CASE: usize = 64;
 const SWEPT_PAST_HIDDEN: usize = 16_384;
 /// A client's first choices sweep in earnest, so that a party outlasts a change of view server.
 const FIRST_CHOICES: u8 = 5;
+
+// A squared distance and an index must fit their parts of a key.
+const _: () = assert!(MAX_VIEW_RANGE_MM + MAX_VIEW_RANGE_MM / 10 < 1 << 20);
+const _: () = assert!(SWEPT_PAST_HIDDEN + 2 * MAX_HANDLES < 1 << 16);
 
 /// A player who has been chosen, or who was last time.
 #[derive(Clone, Copy)]
@@ -52,6 +56,8 @@ pub(crate) struct Sight<'a, F> {
 #[derive(Default)]
 pub(crate) struct Chooser {
     found: Vec<Found>,
+    /// Each of those as its priority, its squared distance and its index, which sort faster.
+    order: Vec<u64>,
     /// By place in the snapshot. All are blank between two choices.
     marks: Vec<Mark>,
     chosen: Vec<Chosen>,
@@ -107,10 +113,15 @@ impl Chooser {
         memory.has_met_all |= memory.swept_to.is_none();
         memory.choices = memory.choices.saturating_add(1);
         add_mounts(sight, &mut self.found);
-        self.found.sort_unstable_by_key(|it| u64::from(!it.priority) << 56 | it.distance);
-        self.has_met_priority |= self.found.first().is_some_and(|it| it.priority > 0);
+        let key =
+            |(it, nth): (&Found, u64)| u64::from(!it.priority) << 56 | it.distance << 16 | nth;
+        self.order.clear();
+        self.order.extend(self.found.iter().zip(0..1 << 16).map(key));
+        self.order.sort_unstable();
+        let ranked = self.order.iter().map(|key| &self.found[usize::from(*key as u16)]);
+        self.has_met_priority |= ranked.clone().next().is_some_and(|it| it.priority > 0);
         self.chosen.clear();
-        for (place, &Found { distance, member, priority }) in self.found.iter().enumerate() {
+        for (place, &Found { distance, member, priority }) in ranked.enumerate() {
             let Mark { handle, .. } = std::mem::take(&mut self.marks[member as usize]);
             let enters = place < nearest && distance <= sight.range.enter_mm().pow(2);
             if enters || (handle.is_some() && place < count) {

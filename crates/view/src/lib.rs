@@ -13,6 +13,7 @@ mod dealer;
 mod division;
 mod figures;
 mod frame;
+mod handles;
 mod history;
 mod mounts;
 mod offers;

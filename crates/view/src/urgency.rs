@@ -2,42 +2,67 @@
 
 use surefoot_wire::view::MAX_HANDLES;
 
-/// The last goes first.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Class {
-    /// By its wait, over the square of its place.
-    Other,
-    /// One of the nearest, whose turn has come.
-    Core,
-    /// By its wait.
-    Overdue,
-    /// In every view.
-    Foremost,
-    /// In every view, even one that is paid for with the next one's bytes.
-    Owed,
+use crate::handles::Held;
+
+/// How one view ranks its neighbours. Places count from 0, and waits count views.
+pub(crate) struct Schedule {
+    /// Of this view.
+    pub number: u32,
+    /// So many of the first are in every view.
+    pub foremost: u16,
+    /// So many are in every view until the client has one of their baselines.
+    pub core: u16,
+    pub core_patience: u32,
+    /// Anybody who has waited so long is overdue.
+    pub patience: u32,
 }
 
-/// A handle, below how urgent it is. Among equals, the first in the view's order is the most urgent.
+/// A handle, below its class, and its rank within that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Urgency(u64);
+pub(crate) struct Urgency(u32);
 
-const _: () = assert!(MAX_HANDLES <= 1 << 12);
+const HANDLE_BITS: u32 = 11;
+const RANK_BITS: u32 = 18;
+const _: () = assert!(MAX_HANDLES <= 1 << HANDLE_BITS);
 
-impl Urgency {
-    /// `waited` counts views.
+/// The classes. The highest goes first, and the lowest by its wait over the square of its place.
+const CORE: u32 = 1;
+const OVERDUE: u32 = 2;
+const FOREMOST: u32 = 3;
+const OWED: u32 = 4;
+/// The core reaches a little further here, for those who come into it between two choices.
+const CORE_SLACK: u16 = 4;
+
+impl Schedule {
+    /// Whether it is in the core, and the client may not know of it.
     #[inline]
-    pub fn new(class: Class, waited: u32, place: u16, handle: u16) -> Urgency {
-        let within = match class {
-            Class::Other => (waited as f32 / f32::from(place + 1).powi(2)).to_bits(),
-            Class::Core | Class::Overdue => waited,
-            Class::Foremost | Class::Owed => 0,
-        };
-        let rest = u64::from(!place % 4096) << 12 | u64::from(handle);
-        Urgency((class as u64) << 56 | u64::from(within) << 24 | rest)
+    pub fn is_stranger(&self, it: &Held) -> bool {
+        (it.place < self.core) & it.base.is_none()
     }
 
+    /// It has no branches, since the handles are in no order.
+    #[inline]
+    pub fn urgency(&self, it: &Held, handle: usize) -> Urgency {
+        let is_missed = !it.was_sent | it.is_lost;
+        let waited = (self.number - it.sent_in + self.patience * u32::from(is_missed)).min(127);
+        let is_foremost = it.place < self.foremost;
+        let is_core = (it.place < self.core + CORE_SLACK) & (waited >= self.core_patience);
+        let class = (OWED * u32::from(self.is_stranger(it) | (is_foremost & it.is_favoured)))
+            .max(FOREMOST * u32::from(is_foremost))
+            .max(OVERDUE * u32::from(waited >= self.patience))
+            .max(CORE * u32::from(is_core));
+        let by_place = u32::from(!it.place) % (1 << HANDLE_BITS);
+        let by_wait = (waited * u32::from(class < FOREMOST)) << HANDLE_BITS | by_place;
+        let place = f32::from(it.place + 1);
+        let by_both = (waited as f32 / (place * place)).to_bits() >> (31 - RANK_BITS);
+        let rank = std::hint::select_unpredictable(class == 0, by_both, by_wait);
+        Urgency((class << RANK_BITS | rank) << HANDLE_BITS | handle as u32)
+    }
+}
+
+impl Urgency {
     #[inline]
     pub fn handle(self) -> usize {
-        self.0 as usize % 4096
+        self.0 as usize % (1 << HANDLE_BITS)
     }
 }

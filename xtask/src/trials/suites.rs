@@ -106,7 +106,8 @@ impl Suite {
         let groups = match self {
             Suite::World => {
                 let loads = WORLD.iter().map(|(variant, flags)| each("world", variant, flags));
-                let shots = each("crowd-shots", "", "--servers 4 --sessions 1000 --views 1 --rewinds 100");
+                let shots =
+                    each("crowd-shots", "", "--servers 4 --sessions 1000 --views 1 --rewinds 100");
                 loads.chain([shots, each(FERRY, "", "")]).collect()
             }
             Suite::Scaling => SCALING.map(|it| each("night-and-day", it.0, it.1)).into(),

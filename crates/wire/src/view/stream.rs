@@ -116,11 +116,15 @@ impl<'a> Entries<'a> {
         Entries { out, tick, codes, still_bytes, lengths, origin_mm: [0; 3], reserved_bits }
     }
 
-    /// The handle is as the client last had it.
+    /// So many handles are as the client last had them. Those at the end need not be written.
     #[inline]
-    pub fn unchanged(&mut self) {
-        self.reserved_bits -= 1;
-        self.out.put(0, 1);
+    pub fn unchanged(&mut self, mut count: usize) {
+        self.reserved_bits -= count;
+        while count > 32 {
+            self.out.put(0, 32);
+            count -= 32;
+        }
+        self.out.put(0, count as u32);
     }
 
     /// The handle names nobody any longer.
@@ -167,7 +171,7 @@ impl<'a> Entries<'a> {
         }
         if self.out.len() + self.reserved_bits - 1 > MOST_BITS {
             self.out.go_back(mark);
-            self.unchanged();
+            self.unchanged(1);
             return false;
         }
         self.reserved_bits -= 1;
