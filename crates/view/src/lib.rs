@@ -20,6 +20,7 @@ mod offers;
 mod snapshot;
 mod stream;
 mod trail;
+mod turns;
 mod urgency;
 mod watchers;
 mod world;

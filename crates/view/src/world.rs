@@ -23,6 +23,7 @@ pub struct World {
     last: Vec<(SessionId, u64, [i64; 3])>,
     trails: Option<Arc<Vec<Trail>>>,
     snapshots: u32,
+    heard_at: Time,
 }
 
 impl World {
@@ -37,6 +38,7 @@ impl World {
         if *self.views != *frame.views {
             self.views = frame.views.into();
         }
+        self.heard_at = self.heard_at.max(asked_at);
         let until = asked_at + KEEP_FOR;
         for part in frame.parts {
             if self.shards.get(&part.shard).is_none_or(|(known, _)| known.until <= until) {
@@ -73,6 +75,11 @@ impl World {
         self.last.clear();
         self.last.extend(all.map(|it| (it.session, it.tick.0, it.position_mm)));
         self.snapshots = self.snapshots.wrapping_add(1);
-        Lineage { number: self.snapshots, successors, trails: self.trails.clone() }
+        Lineage {
+            number: self.snapshots,
+            heard_at: self.heard_at,
+            successors,
+            trails: self.trails.clone(),
+        }
     }
 }

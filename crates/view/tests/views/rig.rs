@@ -147,7 +147,8 @@ impl Rig {
         }
     }
 
-    fn exchange(&mut self) {
+    /// One tick of the watcher and the view servers, without the feed.
+    pub fn exchange(&mut self) {
         let now = self.now;
         for (from, mut packet) in self.down.drain(..) {
             if let Ok(Some(view)) = self.watcher.handle_datagram(now, from, &mut packet) {
