@@ -26,6 +26,10 @@ const WAITS: usize = 5;
 const PACE_OVER: Duration = Duration::from_secs(1);
 /// Playback makes up for an error of so many ticks by running at twice its pace.
 const CATCH_UP_TICKS: f64 = 30.0;
+/// A guess changes a little with each offer, and is followed with this time constant.
+const EASE_GUESS_OVER: Duration = Duration::from_millis(40);
+/// One that changes by more has met a teleport, which is a cut.
+const LONGEST_EASE_MM: f64 = 5.0 * TELEPORT_MM_PER_TICK as f64;
 
 /// A change in who is in view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,8 +48,11 @@ pub struct Neighbour {
     /// The moment that is drawn, in the low 32 bits of that player's own ticks, or of its world time if
     /// the game has one. `Player::neighbours` gives a world time in full, which is what a shot should name.
     pub tick: f64,
-    /// On the line between two of its saved positions. It is never guessed beyond the last.
+    /// On the line between two of its saved positions, unless it is near enough to be touched.
     pub position_mm: [f64; 3],
+    /// How far from that line it is drawn. In a game with contact, near players are drawn ahead, where the
+    /// step takes them to be. A rewind knows only the line, so take this from the point that a shot names.
+    pub guessed_mm: [f64; 3],
     /// From the later of the two.
     pub appearance: Appearance,
     /// The same.
@@ -62,6 +69,7 @@ pub struct Neighbours {
     /// The running share of views that came a whole turn late or more.
     loss: f64,
     advanced_at: Time,
+    guessed_at: Time,
     interval: ViewInterval,
 }
 
@@ -75,6 +83,7 @@ struct Track {
     jitter: f64,
     /// Its ticks for each of ours. An overloaded server slows its players' time.
     pace: f64,
+    guessed_mm: [f64; 3],
     views_missed: u8,
     listed_at: Time,
 }
@@ -147,6 +156,30 @@ impl Neighbours {
         }
     }
 
+    /// Eases each of `bodies` towards where the step takes it to be, and everybody else back to its line.
+    /// In a game with contact, call it after [`Neighbours::advance`], with the IDs and positions of
+    /// [`Client::near_bodies`](crate::Client::near_bodies).
+    pub fn follow_bodies(
+        &mut self,
+        now: Time,
+        bodies: impl Iterator<Item = (SessionId, [i64; 3])>,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.guessed_at, now);
+        let left = (-elapsed.div_duration_f64(EASE_GUESS_OVER)).exp();
+        let bodies = Vec::from_iter(bodies);
+        for (session, track) in &mut self.tracks {
+            let wanted =
+                bodies.iter().find(|it| it.0 == *session).map_or([0.0; 3], |(_, at_mm)| {
+                    let line_mm = track.on_its_line().position_mm;
+                    std::array::from_fn(|axis| at_mm[axis] as f64 - line_mm[axis])
+                });
+            let off: [f64; 3] = std::array::from_fn(|axis| track.guessed_mm[axis] - wanted[axis]);
+            let furthest = off.iter().fold(0.0, |most, it| it.abs().max(most));
+            let left = if (1.0..LONGEST_EASE_MM).contains(&furthest) { left } else { 0.0 };
+            track.guessed_mm = std::array::from_fn(|axis| wanted[axis] + off[axis] * left);
+        }
+    }
+
     /// Everybody in view, in order of ID.
     pub fn iter(&self) -> impl Iterator<Item = Neighbour> {
         self.tracks.values().map(Track::drawn)
@@ -186,6 +219,7 @@ impl Track {
             between_sightings: Waits::default(),
             jitter: 0.0,
             pace: 1.0,
+            guessed_mm: [0.0; 3],
             views_missed: 0,
             listed_at: now,
         }
@@ -241,6 +275,12 @@ impl Track {
     }
 
     fn drawn(&self) -> Neighbour {
+        let (it, guessed_mm) = (self.on_its_line(), self.guessed_mm);
+        let position_mm = std::array::from_fn(|axis| it.position_mm[axis] + guessed_mm[axis]);
+        Neighbour { position_mm, guessed_mm, ..it }
+    }
+
+    fn on_its_line(&self) -> Neighbour {
         let newest = &self.points[0].sighting;
         let age = |it: &Sighting| f64::from(newest.tick.wrapping_sub(it.tick));
         let later = self.points.partition_point(|it| age(&it.sighting) <= self.behind).max(1) - 1;
@@ -260,6 +300,6 @@ impl Track {
         }
         let tick = f64::from(newest.tick) - behind;
         let &Sighting { session, appearance, outfit, .. } = after;
-        Neighbour { session, tick, position_mm, appearance, outfit }
+        Neighbour { session, tick, position_mm, guessed_mm: [0.0; 3], appearance, outfit }
     }
 }

@@ -34,7 +34,8 @@ impl Neighbour {
         let carrier = find(carried.carrier)?;
         let seat =
             |from: [f64; 3]| std::array::from_fn(|axis| from[axis] + carried.offset_mm[axis]);
-        Some(Neighbour { tick: carrier.tick, position_mm: seat(carrier.position_mm), ..self })
+        let Neighbour { tick, guessed_mm, .. } = carrier;
+        Some(Neighbour { tick, position_mm: seat(carrier.position_mm), guessed_mm, ..self })
     }
 }
 

@@ -33,6 +33,9 @@ static bool sees_only_its_own(SurefootClient *first, uint64_t now) {
     assert(count == 0 || (count == 1 && seen->session == 3 && seen->position_mm[0] == 3000));
     uint8_t outfit[SUREFOOT_OUTFIT_BYTES];
     assert(surefoot_client_outfit(first, 2, outfit) == SUREFOOT_RESULT_NOTHING);
+    double guessed_mm[3] = {1, 1, 1};
+    assert(surefoot_client_guessed_mm(first, 2, guessed_mm) == SUREFOOT_RESULT_NOTHING);
+    assert(count == 0 || (!surefoot_client_guessed_mm(first, 3, guessed_mm) && guessed_mm[2] == 0));
     assert(count == 0 || (!surefoot_client_outfit(first, 3, outfit) && outfit[sizeof outfit - 1] == 1));
     return count && seen->appearance[0] == HEADING;
 }

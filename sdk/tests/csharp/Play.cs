@@ -55,6 +55,8 @@ static class Play
             Expect(client.Neighbours.Any(it => it.Position.X != 0 || it.Position.Z != 0), "neighbours have left the centre");
             var outfit = Enumerable.Repeat((byte)1, 24).ToArray();
             Expect(client.Neighbours.All(it => client.TryGetOutfit(it.Session, outfit) && outfit.All(part => part == 0)), "Puck has no outfits");
+            var guessed = new double[3];
+            Expect(client.Neighbours.All(it => client.TryGetGuessedMm(it.Session, guessed)) && !client.TryGetGuessedMm(ulong.MaxValue, guessed), "only neighbours have guesses");
             Expect(!client.TryGetOutfit(ulong.MaxValue, outfit), "a stranger has none at all");
             Expect(client.Figures.All(it => it.Session == 9 && it.Position.Z == -2500 && it.Appearance == 0x201), "the figure is as it was streamed");
             Console.WriteLine($"tick {view.ConfirmedTick}, corrections {view.Corrections}, longest pause {longestPause} ms, neighbours {client.Neighbours.Count}, figures {client.Figures.Count}");

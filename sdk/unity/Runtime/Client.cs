@@ -114,6 +114,13 @@ namespace Surefoot
             return Native.Check(Native.surefoot_client_outfit(client, session, outfit));
         }
 
+        /// <summary>Fills in how far a neighbour is drawn ahead of its saved positions, which a shot must take from its point. False if that player was not in the last frame.</summary>
+        public bool TryGetGuessedMm(ulong session, double[] guessedMm)
+        {
+            if (guessedMm.Length < 3) throw new ArgumentException("it has three axes", nameof(guessedMm));
+            return Native.Check(Native.surefoot_client_guessed_mm(client, session, guessedMm));
+        }
+
         void CopySeen(UIntPtr count, List<Neighbour> to)
         {
             to.Clear();

@@ -41,6 +41,7 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_confirmed(ClientHandle client, IntPtr state, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_neighbours(ClientHandle client, ulong now, [Out] Neighbour[] neighbours, UIntPtr capacity, out UIntPtr count);
         [DllImport(Library)] public static extern Result surefoot_client_outfit(ClientHandle client, ulong session, [Out] byte[] outfit);
+        [DllImport(Library)] public static extern Result surefoot_client_guessed_mm(ClientHandle client, ulong session, [Out] double[] guessedMm);
         [DllImport(Library)] public static extern Result surefoot_client_figures(ClientHandle client, ulong now, [Out] Neighbour[] figures, UIntPtr capacity, out UIntPtr count);
     }
 

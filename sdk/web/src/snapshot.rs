@@ -38,6 +38,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
 /// The neighbours and the figures, each as `[id, pose]`.
 pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
     let has_world_time = player.world_time().is_some();
+    let has_contact = player.game().contact().is_some();
     let pair = |it: Neighbour, fields: fn(Appearance) -> Value| {
         let moment = (it.tick, has_world_time.then_some(it.tick));
         json!([it.session.to_string(), placed(fields(it.appearance), moment, it.position_mm)])
@@ -46,6 +47,9 @@ pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
         let (mut pair, outfit) = (pair(it, P::figure), P::outfit(it.outfit));
         if !outfit.is_null() {
             pair[1]["outfit"] = outfit;
+        }
+        if has_contact {
+            pair[1]["guessed_m"] = json!(metres(it.guessed_mm));
         }
         pair
     };

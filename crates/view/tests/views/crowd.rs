@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_client::NeighbourEvent::Went;
 use surefoot_game::fixed::Rng;
-use surefoot_game::{SessionId, Tick, WorldTime};
+use surefoot_game::{Presence, SessionId, Tick, WorldTime};
 use surefoot_view::{Count, Frame, History, Question, Settings, World};
 use surefoot_wire::Secret;
 use surefoot_wire::view::{GrantKey, MAX_OFF_REWIND_MM};
@@ -226,8 +226,17 @@ fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_te
             frame.parts[0].read_at = WorldTime(rig.players[0].0.tick.0);
             history.handle_frames(rig.now, [&frame]);
         }
+        // A few at a time are bodies, which a step takes to be well ahead.
+        let bodies =
+            rig.players.iter().zip(velocities).skip(rig.now.millis() as usize / 100).take(8);
+        let ahead = |(it, velocity): (&(Presence, _), [i64; 3])| {
+            (it.0.session, [0, 1, 2].map(|axis| it.0.position_mm[axis] + 10 * velocity[axis]))
+        };
+        rig.neighbours.follow_bodies(rig.now, bodies.map(ahead));
         for drawn in rig.neighbours.iter() {
-            let (at_mm, time) = (drawn.position_mm.map(|mm| mm.round() as i64), drawn.tick);
+            let aim =
+                |axis: usize| (drawn.position_mm[axis] - drawn.guessed_mm[axis]).round() as i64;
+            let (at_mm, time) = ([0, 1, 2].map(aim), drawn.tick);
             let question = Question { at_mm, time, radius_mm: MAX_OFF_REWIND_MM + 1, limit: 9 };
             let found = history.rewind(&question).players;
             assert!(found.iter().any(|it| it.before.session == drawn.session), "{drawn:?}");
@@ -235,4 +244,25 @@ fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_te
         }
     });
     assert!(checked > 60_000, "{checked}");
+}
+
+#[test]
+fn a_body_glides_to_where_the_step_sees_it_and_back_to_its_line() {
+    let (mut rig, mut leads, mut drawn) = (crowd(1, 32), Vec::new(), Vec::new());
+    rig.run(400, |rig| {
+        let (it, _) = &mut rig.players[1];
+        it.position_mm[0] += 50;
+        let is_near = (200..300).contains(&it.tick.0);
+        rig.neighbours
+            .follow_bodies(rig.now, is_near.then_some((it.session, it.position_mm)).into_iter());
+        let seen = rig.neighbours.get(it.session);
+        leads.push(
+            seen.map(|seen| (it.position_mm[0] as f64 - seen.position_mm[0], seen.guessed_mm[0])),
+        );
+        drawn.extend(seen.map(|it| it.position_mm[0]));
+    });
+    let [before, near, after] = [190, 290, 390].map(|tick| leads[tick].unwrap());
+    assert!(near.0.abs() < 10.0 && near.1 > 200.0, "{near:?}");
+    assert!([before, after].iter().all(|it| it.0 > 200.0 && it.1 == 0.0), "{before:?} {after:?}");
+    assert!(drawn[100..].windows(2).all(|it| (it[1] - it[0]).abs() < 200.0));
 }

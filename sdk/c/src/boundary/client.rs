@@ -110,6 +110,25 @@ pub unsafe extern "C" fn surefoot_client_outfit(
     })
 }
 
+/// Writes how far one of those players is drawn ahead of its saved positions, along each of three axes.
+/// That is zero unless it is near enough to be touched. Take it from the point that a shot names, since
+/// a rewind knows only saved positions. For anybody else the result is `NOTHING`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_guessed_mm(
+    client: Option<&mut SurefootClient>,
+    session: u64,
+    guessed_mm: *mut f64,
+) -> SurefootResult {
+    with(client, |client| {
+        let to = given(std::ptr::NonNull::new(guessed_mm))?;
+        let guessed =
+            client.inner.guessed_mm_of(surefoot_game::SessionId(session)).ok_or(Nothing)?;
+        // SAFETY: the header's terms.
+        unsafe { to.cast::<[f64; 3]>().write(guessed) };
+        Ok(())
+    })
+}
+
 /// Sends only about `hz` packets a second, from 25 to 100, each with several inputs. That spares the
 /// servers and the network, and delays each input by up to the time between two packets.
 #[unsafe(no_mangle)]
