@@ -20,6 +20,8 @@ export type Pose<Fields = {}> = Fields & {
   tick: number;
   /** The moment of this pose, as Unix time in ticks of 10 ms, if the game's state has `Surroundings`. */
   world_time?: number;
+  /** In a game with contact, how far a neighbour is drawn ahead of that moment. Take it from the point that a shot names. */
+  guessed_m?: Position;
 };
 
 /** `searching` means that the player's server is silent. The client predicts on meanwhile. */

@@ -26,6 +26,7 @@ export class Track {
     if (distance(from, to) > CUT_M) return after.pose;
     const part = (time - before.time) / (after.time - before.time);
     const pose = { ...after.pose, position_m: from.map((along, axis) => along + (to[axis] - along) * part) };
+    if ('guessed_m' in pose) pose.guessed_m = before.pose.guessed_m.map((along, axis) => along + (pose.guessed_m[axis] - along) * part);
     if ('world_time' in pose) pose.world_time -= (pose.world_time - before.pose.world_time) * (1 - part);
     return pose;
   }

@@ -6,7 +6,7 @@ use super::line::number;
 
 /// Each is a scenario, with its flags.
 pub const TRIALS: [(&str, &str); 5] = [
-    ("crowd-square", "--servers 4 --sessions 20000 --bundled --views 1 --generators 9"),
+    ("crowd-square", "--servers 6 --sessions 20000 --bundled --views 1 --generators 8"),
     ("crowd-party", "--servers 4 --sessions 1008 --views 2"),
     ("crowd-250", "--servers 4 --sessions 1000 --views 1"),
     ("crowd-40", "--servers 3 --sessions 600 --views 1"),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use surefoot_client::Watcher;
 use surefoot_game::fixed::Rng;
-use surefoot_game::{Game, SessionId, Time};
+use surefoot_game::{Game, SessionId, Time, prefetch};
 use surefoot_wire::Key;
 use surefoot_wire::view::session_of;
 
@@ -138,6 +138,9 @@ impl<G: Game> Audience<G> {
             let turn = self.turns.pop_front_if(|(due, _)| *due <= now && now < self.ends_at);
             let is_idle = turn.is_none();
             if let Some((_, session)) = turn {
+                let later = |nth| self.turns.get(nth).and_then(|(_, it)| self.seats.get(it));
+                later(0).inspect(|it| prefetch(&*it.page));
+                later(1).inspect(|it| prefetch(*it));
                 self.take_turn(now, session, &mut send);
                 self.turns.push_back((now + FRAME, session));
             }

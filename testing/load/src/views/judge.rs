@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use serde::Serialize;
 use surefoot_client::{Bend, Sighting, View};
-use surefoot_game::{Game, Presence, SessionId, TICK, Time};
+use surefoot_game::{Game, Presence, SessionId, TICK, Time, prefetch};
 use surefoot_wire::view::Range;
 
 use super::figures::FigureJudge;
@@ -132,7 +132,7 @@ pub(super) struct Judge<G> {
     pub tally: ViewTally,
     pub figures: Option<FigureJudge>,
     pub ranking: Ranking,
-    /// The saved states of one view's neighbours.
+    /// The saved states of one view's viewer and neighbours.
     pub truths: Vec<Option<Entry>>,
 }
 
@@ -162,21 +162,10 @@ impl<G: Game> Judge<G> {
     /// of its own state.
     pub fn judge(&mut self, received: &Received, may_wait: bool) -> bool {
         let Received { by, at, view, is_of_figures, just_sent } = received;
-        let mut is_early = false;
-        let mut saved = |session, tick| {
-            if let Some(it) =
-                self.recent.get(&session).filter(|it| it.presence.tick.0 as u32 == tick)
-            {
-                return Some(*it);
-            }
-            let trail = self.pages.get(&session)?.trail.lock();
-            is_early |= trail.is_ahead(tick);
-            trail.saved(tick).copied().inspect(|it| _ = self.recent.insert(session, *it))
-        };
-        let viewer = saved(*by, view.tick);
         let players = view.neighbours.iter().filter(|_| !is_of_figures);
-        self.truths.clear();
-        self.truths.extend(players.map(|it| saved(it.session, it.tick)));
+        let wanted = [(*by, view.tick)].into_iter().chain(players.map(|it| (it.session, it.tick)));
+        let is_early = self.look_up(wanted);
+        let viewer = self.truths[0];
         if is_early && may_wait {
             return false;
         }
@@ -184,7 +173,7 @@ impl<G: Game> Judge<G> {
             figures.judge(&*self.game, viewer.as_ref().map(|it| &it.presence), received);
             return true;
         }
-        for (sighting, other) in view.neighbours.iter().zip(&self.truths) {
+        for (sighting, other) in view.neighbours.iter().zip(&self.truths[1..]) {
             let figure = self.figures.as_ref().and_then(|it| it.herd.streamed(sighting));
             if figure.is_some_and(|(it, _)| Sighting::from(&it) == *sighting) {
                 self.tally.players.count(*by, sighting, Some("a figure in a player's place"));
@@ -207,6 +196,32 @@ impl<G: Game> Judge<G> {
             self.rank(&viewer, view, just_sent);
         }
         true
+    }
+
+    /// Fills in [`Judge::truths`], and says whether any of those players has yet to hear of that state.
+    ///
+    /// Pages are written by other cores. So those that are needed are all fetched at once, and then all
+    /// of their entries.
+    fn look_up(&mut self, wanted: impl Iterator<Item = (SessionId, u32)>) -> bool {
+        let mut missed = Vec::with_capacity(64);
+        self.truths.clear();
+        for (nth, (session, tick)) in wanted.enumerate() {
+            let recent = self.recent.get(&session).filter(|it| it.presence.tick.0 as u32 == tick);
+            self.truths.push(recent.copied());
+            if let Some(page) = recent.map_or_else(|| self.pages.get(&session), |_| None) {
+                prefetch(&**page);
+                missed.push((nth, page, tick));
+            }
+        }
+        missed.iter().for_each(|(_, page, tick)| page.prefetch_entry(*tick));
+        let mut is_early = false;
+        for (nth, page, tick) in missed {
+            let trail = page.trail.lock();
+            is_early |= trail.is_ahead(tick);
+            self.truths[nth] = trail.saved(tick).copied();
+            self.recent.extend(self.truths[nth].map(|it| (page.session, it)));
+        }
+        is_early
     }
 
     fn judge_bend(&mut self, by: SessionId, to: &Sighting, &Bend { tick, position_mm }: &Bend) {

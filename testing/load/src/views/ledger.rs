@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use surefoot_check::ClientId;
 use surefoot_client::{Client, ViewPass};
-use surefoot_game::{Game, Presence, SessionId, TICK, Time};
+use surefoot_game::{Address, Game, Presence, SessionId, TICK, Time};
 
 use super::Herd;
 use crate::scenario::{Mtu, Network, Population, Scenario, seconds};
@@ -27,6 +27,8 @@ pub(crate) struct Page {
     pub mtu: Mtu,
     pub watching: Watching,
     pub trail: Mutex<Trail>,
+    /// Of the trail's entries, so that one can be fetched without the lock.
+    entries_at: Address,
 }
 
 /// How one player watches, and how late it is seen.
@@ -78,8 +80,9 @@ impl Ledger {
 
     pub(crate) fn open_page(&self, session: SessionId, mtu: Mtu, watching: Watching) -> Arc<Page> {
         let entries = vec![None; TICKS_KEPT];
+        let entries_at = Address::of(&entries[..]);
         let trail = Trail { entries, confirmed: None, pass: None, client: 0, run: 0 }.into();
-        let page = Arc::new(Page { session, mtu, watching, trail });
+        let page = Arc::new(Page { session, mtu, watching, trail, entries_at });
         self.pages.lock().push(page.clone());
         page
     }
@@ -90,6 +93,12 @@ impl Ledger {
 }
 
 impl Page {
+    /// Starts to load the entry of that tick.
+    pub fn prefetch_entry(&self, tick: u32) {
+        let start = tick as usize % TICKS_KEPT * size_of::<Option<Entry>>();
+        self.entries_at.prefetch(start..start + size_of::<Option<Entry>>() + 56);
+    }
+
     /// The client has just made an input.
     pub fn note_prediction<G: Game>(&self, now: Time, game: &G, id: ClientId, client: &Client<G>) {
         let Some((tick, state)) = client.predicted() else { return };
