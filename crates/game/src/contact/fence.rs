@@ -5,7 +5,7 @@ use super::offer::{RECKONED_TICKS, ticks_between};
 use super::plane::Flat;
 use super::{Contact, MAX_CANDIDATES, OfferedBody};
 use crate::WorldTime;
-use crate::fixed::ONE;
+use crate::fixed::{ONE, sqrt};
 
 /// [`ONE`] over the root of two.
 const DIAGONAL: i64 = 11_585;
@@ -45,6 +45,16 @@ impl FenceSide {
     pub const OPEN: FenceSide = FenceSide { clear_mm: u16::MAX, recedes_mm: u8::MAX };
 }
 
+/// The index of the direction that is nearest to that of `offset`. No branch could predict it.
+#[inline]
+fn side_facing(Flat(x, z): Flat) -> usize {
+    let diagonal = (x.abs() + z.abs()) * DIAGONAL;
+    let in_quadrant =
+        1 + usize::from(z.abs() * ONE > diagonal) - usize::from(x.abs() * ONE > diagonal);
+    [[0, 1, 2], [4, 3, 2], [0, 7, 6], [4, 5, 6]][usize::from(x < 0) + 2 * usize::from(z < 0)]
+        [in_quadrant]
+}
+
 impl Fence {
     /// Keeps the player from all `candidates` but those in the first slots, and from any that lie further off.
     pub(super) fn around(
@@ -58,19 +68,19 @@ impl Fence {
         let is_level = |it: &&OfferedBody| own.clearance_mm(contact, it) < margin;
         for other in candidates[contact.slots..].iter().filter(is_level) {
             let offset = Flat::between(own.position_mm, other.reckoned_mm(own.time));
-            let facing = DIRECTIONS.into_iter().zip(&mut fence.sides);
-            let (direction, side) = facing.max_by_key(|it| offset.dot(it.0)).expect("it has sides");
+            let facing = side_facing(offset);
+            let (direction, side) = (DIRECTIONS[facing], &mut fence.sides[facing]);
             let speed = (other.velocity().dot(direction) / ONE).clamp(0, u8::MAX.into()) as u8;
             side.clear_mm = side.clear_mm.min(millimetres(offset.dot(direction) / ONE - margin));
             side.recedes_mm = side.recedes_mm.min(speed);
         }
         if candidates.len() >= MAX_CANDIDATES {
-            let distance = |it: &OfferedBody| {
-                let up = it.position_mm[1].abs_diff(own.position_mm[1]).min(u16::MAX.into());
-                Flat(Flat::between(own.position_mm, it.position_mm).length(), up as i64).length()
+            let squared = |it: &OfferedBody| {
+                let along = |axis: usize| it.position_mm[axis].abs_diff(own.position_mm[axis]);
+                (0..3).map(|axis| along(axis).min(1 << 20).pow(2)).sum()
             };
             // The octagon's corners must lie within that circle.
-            let radius = candidates.iter().map(distance).max().unwrap_or(0) * 92 / 100;
+            let radius = sqrt(candidates.iter().map(squared).max().unwrap_or(0)) as i64 * 92 / 100;
             fence.furthest_mm = millimetres((radius - margin).max(LEAST_ROOM_MM));
         }
         fence

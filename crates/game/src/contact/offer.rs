@@ -3,7 +3,7 @@
 use super::plane::Flat;
 use super::{Body, Contact, Fence};
 use crate::fixed::ONE;
-use crate::{SessionId, WorldTime};
+use crate::{SessionId, WorldTime, ones};
 
 /// A view server chooses among so many of the nearest bodies.
 pub const MAX_CANDIDATES: usize = 33;
@@ -72,16 +72,18 @@ impl Offer {
     pub fn choose(contact: &Contact, own: OfferedBody, nearest: &mut [OfferedBody]) -> Offer {
         let (mut chosen, mut fence) = (&mut *nearest, None);
         if chosen.len() > contact.slots {
-            let mut ranks = [((0, SessionId(0)), 0); MAX_CANDIDATES];
-            let ranks = &mut ranks[..nearest.len().min(MAX_CANDIDATES)];
-            for (at, (rank, body)) in ranks.iter_mut().zip(&*nearest).enumerate() {
-                // A tie goes by ID, so that the order of a search makes no difference.
-                *rank = ((rank_of(contact, &own, body), body.session), at);
+            // A rank, the low bits of the ID and an index, in one word, which is far quicker to select by.
+            // A tie goes by ID, so that the order of a search makes no difference.
+            let mut keys = [0; MAX_CANDIDATES];
+            let keys = &mut keys[..nearest.len().min(MAX_CANDIDATES)];
+            for ((key, body), at) in keys.iter_mut().zip(&*nearest).zip(0..) {
+                let rank = rank_of(contact, &own, body).min((1 << 24) - 1) as u64;
+                *key = rank << 40 | u64::from(body.session.0 as u32) << 8 | at;
             }
-            ranks.select_nth_unstable(contact.slots);
+            keys.select_nth_unstable(contact.slots);
+            let best = keys[..contact.slots].iter().fold(0, |all, key| all | 1 << (key & 0xff));
             // In this order, no swap moves a body that a later one needs.
-            ranks[..contact.slots].sort_unstable_by_key(|(_, at)| *at);
-            (0..contact.slots).for_each(|to| nearest.swap(to, ranks[to].1));
+            ones(best).enumerate().for_each(|(to, from)| nearest.swap(to, from));
             fence = Some(Fence::around(contact, &own, nearest));
             chosen = &mut nearest[..contact.slots];
         }
