@@ -72,7 +72,7 @@ pub(crate) fn take_shoves(state: &mut State, near: &Near) {
     let Some(own) = near.own().filter(|_| !Stance::of(state).is_braced()) else { return };
     for other in near.bodies(own.position_mm).map(|it| it.saved) {
         let left = u64::from(Stance::read(other).shove_left).min(SHOVE_LASTS_TICKS);
-        let made_at = WorldTime((other.time.0 + left).saturating_sub(SHOVE_LASTS_TICKS));
+        let made_at = WorldTime((other.time + left).0.saturating_sub(SHOVE_LASTS_TICKS));
         let away = [0, 2].map(|axis| {
             let apart = own.position_mm[axis].saturating_sub(other.position_mm[axis]);
             apart.clamp(-ARMS_LENGTH, ARMS_LENGTH)
