@@ -56,6 +56,16 @@ That costs a round trip, so a client sends rows only while its newest reply show
 
 On a path where over four inputs wait, each now goes three times, not four. Three lost in a row is what the owner already calls a burst, after which the client repeats everything.
 
+**That was taken back.** The first such burst costs a round trip, and on a long path the owner's grace ends before the repeat arrives. We ran 700 players on seven kinds of link for 40 s, with release builds, once each. A compiler shared the cores, and made the second run much later than the first, so not all of the difference need be the copies'.
+
+| Inputs lost, of about 375,000 | `5205a21d`: four copies | `c917e6fb`: three |
+| --- | --- | --- |
+| 100 ms: 1% loss, 5%, and 5% in bursts of four | 0, 0, 0 | 0, 0, 0 |
+| 250 ms: 3% loss, and 1% in bursts of two | 0, 0 | 6, 0 |
+| 400 ms: the same | 16, 0 | 38, 16 |
+
+The rule is `5205a21d`'s again. By the rows' size, that costs about 3 bytes an input on a path of over 40 ms. Three copies up to 150 ms alone would have kept those, but each such burst would still stop the player's confirmations for a round trip.
+
 **What we missed.** A challenge to a new address has 27 bytes, and the owner never sends a stranger more than it got. A compact Input has 24, so a change of port went unanswered, and `reconnects_and_new_ports_cost_nothing` fell to 98.2% on time. Two packets now pay for one challenge.
 
 ## A short tag for replies
