@@ -29,3 +29,10 @@ We did not put the lineage into the Welcome, which would change the client proto
 ## Test and cost
 
 `a_client_reports_its_loss_and_plays_on_in_a_new_empty_cluster`, in `crates/client/tests/playing.rs`. The client makes one more comparison for each state.
+
+## The fuzzer, and the promises
+
+The client's fuzzer asserted that no tick ever falls, which has been untrue since this fix, at `5205a21d` too. It first reached the case much later. A new cluster has new players, so no rule can keep their ticks above the old ones, and a client that ended there would break every game that plays on after `up --fresh`.
+
+So the fuzzer allows one fall for each connection key, before any state is confirmed under that key, and only if the game is told the very tick that it had. It takes the key from the client's uplink, and no longer trusts the event `Joined`.
+The promises page has its old words again, which speak of one cluster. The protocol and `Client::predicted` describe this case, as they did.

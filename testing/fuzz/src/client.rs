@@ -86,13 +86,16 @@ fn token(relayed: bool) -> Token {
     }
 }
 
-/// Packets of every kind. The client's ticks never fall within a connection, nor untold, and it never sends without end.
+/// Packets of every kind. The client's ticks never fall, and it never sends without end.
+///
+/// Only the first state under a new key can be of another world, whose ticks are its own. The client must
+/// then tell the game which tick it has lost and where it goes on, or the ticks count as fallen.
 pub fn client(bytes: &[u8]) {
     let Some((relayed, bytes)) = bytes.split_first() else { return };
     let token = token(relayed % 2 == 1);
     let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
-    let (mut played, mut awaits_first_state) = (Vec::new(), false);
+    let (mut played, mut used_keys) = (Vec::new(), Vec::new());
     for (next, from) in crate::script::<(Move, u8)>(bytes, 64) {
         drain(&mut client, now, &mut attempt);
         let key = client.uplink().map_or(TOKEN_KEY, |uplink| uplink.key);
@@ -137,12 +140,16 @@ pub fn client(bytes: &[u8]) {
             Move::Leave => client.leave(),
         }
         for mut packet in perhaps_in_parts(&key, packet, from) {
+            let key = client.uplink().map(|it| it.key.0);
             let _ = client.handle_datagram(now, endpoint(from), &mut packet, |event| match event {
-                Event::Joined => awaits_first_state = true,
-                Event::Confirmed { .. } => awaits_first_state = false,
-                // The cluster has been replaced by an empty one, and the game has been told.
-                Event::ProgressLost { resumed, .. } if awaits_first_state && resumed < ticks[0] => {
+                Event::Confirmed { .. } => used_keys.push(key),
+                Event::ProgressLost { confirmed, resumed }
+                    if !used_keys.contains(&key)
+                        && confirmed == Some(ticks[0])
+                        && resumed < ticks[0] =>
+                {
                     (ticks, played) = ([resumed; 2], Vec::new());
+                    used_keys.push(key);
                 }
                 _ => {}
             });
