@@ -83,6 +83,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [World time and facts](decisions/surroundings.md) | They are bytes of the state, which the leader writes before a step. So no format changed | Current |
 | [Forecasts](decisions/forecasts.md) | Followers tell clients of facts during a failover, since no leader can in time. [The tests that changed](test-reviews/world.md) | Current |
 | [The head of the facts](decisions/facts-head.md) | Shard 0 logs how far the facts are confirmed, and a store that is behind is replaced whole | Current |
+| [Confirmed facts](decisions/confirmed-facts.md) | Players learn a change only once it is confirmed, which a marker in the store tells every server | Current |
 | [Changes of facts that race](decisions/facts-writer.md) | The losers go to one server, which commits them together | Current |
 | [Rewind](decisions/rewind.md) | View servers keep three seconds of the feed, and index only what is asked about | Current |
 | [Figures](decisions/figures.md) | A source repeats its whole list, so nothing needs recovering. Also fewer views | Current |

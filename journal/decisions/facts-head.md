@@ -70,7 +70,7 @@ The backend waited 3 s for the killed server. In the two runs with 4 s, that was
 
 - A change has two holders and shard 0's replicas, where it had three witnesses. It no longer needs half of all servers.
 - A stalled shard 0 refuses changes, and so does a cluster that is yet to be founded. After a restart of the store or of a server, reads wait for that shard too.
-- If the store loses a change that was never confirmed, and no server that holds it can be reached, a player who had learnt it goes back to the earlier facts. The old design stalled there, which was one of the five bugs.
+- If the store loses a change that was never confirmed, and no server that holds it can be reached, a player who had learnt it goes back to the earlier facts. The old design stalled there, which was one of the five bugs. Since then, [players learn only what is confirmed](confirmed-facts.md).
 - While two copies of the store take writes, a server on the wrong one may give old facts until it next hears from shard 0.
 - Every server asks shard 0 once a second. At first it did so in a closed world too, where each answer made the log grow, so that a patch could wait in vain for the shards to settle. An end-to-end test found that.
 - A loan across two runs of the store is of all facts, and no longer of the news alone.

@@ -48,13 +48,15 @@ impl Atlas {
         self.by_name.get(name).map(|it| &**it)
     }
 
-    pub(crate) fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) {
+    /// Returns the fact that had this name.
+    pub(crate) fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) -> Option<Arc<Fact>> {
         let old = match &fact {
             Some(fact) => self.by_name.insert(name.into(), fact.clone()),
             None => self.by_name.remove(name),
         };
-        old.inspect(|old| self.by_place.remove(old));
+        old.iter().for_each(|old| self.by_place.remove(old));
         fact.into_iter().for_each(|fact| self.by_place.insert(fact));
+        old
     }
 
     /// A copy of its places.

@@ -3,10 +3,11 @@
 //! A term's changes are made in one run, and only on a log that has every earlier confirmed change. So
 //! a log whose tip has reached the confirmed one has them all.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::map::ServerId;
@@ -21,6 +22,10 @@ const SHARD_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 const PEER_ANSWERS_WITHIN: Duration = Duration::from_millis(300);
 const HELD_WITHIN: Duration = Duration::from_millis(200);
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A change is mostly marked as confirmed by the next reading of the store. Shard 0 is asked about one
+/// that is not, and after the longer time its writer is taken to have died.
+const UNMARKED_IS_ASKED_AFTER: Duration = Duration::from_millis(60);
+const UNMARKED_IS_ADOPTED_AFTER: Duration = Duration::from_millis(400);
 /// So many servers hold a change before it is confirmed. One more is asked, so that none is waited for.
 const HOLDERS: usize = 2;
 
@@ -39,6 +44,7 @@ impl<H: Host> Service<H> {
             let mut answered_at = self.head_answered_at.lock().await;
             let head = self.host.offer(offer, SHARD_ANSWERS_WITHIN).await?;
             (*self.head.lock(), *answered_at) = (head, self.host.now());
+            self.learn(head.confirmed);
             Some(head)
         });
         answer.await.flatten().context(NO_ANSWER)
@@ -56,8 +62,32 @@ impl<H: Host> Service<H> {
         found.await.ok_or_else(|| Refusal::unavailable(why))
     }
 
-    /// So a server that only reads notices another term, and its disk learns of every change. It never returns.
+    /// It never returns.
     pub async fn follow_head(&self) {
+        join(self.keep_asking(), self.keep_confirming()).await;
+    }
+
+    /// So no change stays in the store, where the backend can list it, and yet from the players.
+    async fn keep_confirming(&self) {
+        loop {
+            self.host.sleep(POLL_EVERY).await;
+            let waited = self.gate.lock().waits_since().map(|it| self.host.now() - it);
+            if waited < Some(UNMARKED_IS_ASKED_AFTER) || self.host.check_open(None).is_err() {
+                continue;
+            }
+            self.offer(FactsOffer::default()).await.ok();
+            if waited >= Some(UNMARKED_IS_ADOPTED_AFTER)
+                && let Some(tip) = self.held()
+                && self.confirm(tip).await.is_err()
+            {
+                // A server that cannot use the store fails at once, for as long as that lasts.
+                self.host.sleep(UNMARKED_IS_ADOPTED_AFTER).await;
+            }
+        }
+    }
+
+    /// So a server that only reads notices another term, and its disk learns of every change.
+    async fn keep_asking(&self) {
         loop {
             self.host.sleep(ASK_EVERY).await;
             let answered_at = *self.head_answered_at.lock().await;
@@ -79,6 +109,7 @@ impl<H: Host> Service<H> {
             loop {
                 let head = self.head();
                 if head.term > 0 && head.confirmed.term == tip.term && head.confirmed >= tip {
+                    self.owes_marker.store(true, Relaxed);
                     return Ok(());
                 } else if head.term != tip.term {
                     return Err(Refusal::unavailable("the store has restarted meanwhile"));
@@ -121,10 +152,14 @@ impl<H: Host> Service<H> {
     }
 
     pub(crate) async fn ask(&self, server: ServerId, message: Message) -> Option<Holds> {
-        match server == self.host.me() {
-            true => Some(self.answer(message).await),
-            false => self.host.within(PEER_ANSWERS_WITHIN, self.host.send(server, message)).await?,
-        }
+        let holds = match server == self.host.me() {
+            true => self.answer(message).await,
+            false => {
+                self.host.within(PEER_ANSWERS_WITHIN, self.host.send(server, message)).await??
+            }
+        };
+        self.learn(holds.confirmed);
+        Some(holds)
     }
 
     /// The other end of [`Host::send`].
@@ -133,18 +168,23 @@ impl<H: Host> Service<H> {
             Message::Ask => {}
             Message::Hold(tip) | Message::Rehearse(tip) => {
                 let again = matches!(message, Message::Rehearse(_));
-                let both = futures::future::join(self.await_held(tip), self.host.note(tip, again));
+                let both = join(self.await_held(tip), self.host.note(tip, again));
                 if self.host.within(HELD_WITHIN, both).await != Some(((), true)) && again {
-                    return Holds { held: self.held(), noted: None };
+                    return Holds { noted: None, ..self.holds() };
                 }
             }
             Message::Turn(word) => self.turns.hear(self.host.now(), word),
         }
-        Holds { held: self.held(), noted: self.host.noted() }
+        self.holds()
+    }
+
+    fn holds(&self) -> Holds {
+        let confirmed = self.gate.lock().confirmed;
+        Holds { held: self.held(), confirmed, noted: self.host.noted() }
     }
 
     /// The offer that ends the `old` term, for a `run` of the store whose log ends at `tip`, and whether
-    /// it is sure to cover every confirmed change. `was_believed` says that this process has used that run.
+    /// it is sure to cover every confirmed change. `was_believed` says that the cluster has used that run.
     pub(crate) async fn next_term(
         &self,
         old: FactsHead,
@@ -166,7 +206,7 @@ impl<H: Host> Service<H> {
     /// What shard 0 does not know, because it is new to facts or was salvaged, the servers' disks do.
     async fn recall(&self, (run, tip): (Run, Tip), was_believed: bool) -> Result<(Tip, bool)> {
         ensure!(self.host.reaches_coordinator(), "this server cannot reach the coordinator");
-        // A run cannot go back, and the cluster has used no other since this server believed it.
+        // A run cannot go back, and the cluster has used no other since it believed this one.
         if was_believed && self.host.listed_runs().iter().filter(|it| **it == run).count() == 1 {
             return Ok((tip, true));
         }

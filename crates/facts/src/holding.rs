@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use http::StatusCode;
+use parking_lot::Mutex;
 use surefoot_game::SurroundingsLayout;
-use surefoot_types::facts::{Fact, Facts};
+use surefoot_types::facts::Fact;
+use surefoot_types::facts_head::Tip;
 
+use crate::gate::{Gate, Replacement, Version};
 use crate::keeper::BATCH;
+use crate::markers::{CONFIRMED, OVERWRITTEN};
 use crate::service::Change;
 use crate::{Answer, Atlas, Edit, Host, Migration, Mirror, Refusal, Sketch, Value, receipts};
 
@@ -22,16 +26,17 @@ pub struct Holding {
     unreadable: BTreeMap<String, u64>,
     /// [`Host::releases`], when those were last tried.
     releases: u64,
-    /// Whether the atlas has changed since the workers were given it.
+    /// Whether the atlas has changed since its last [`Version`].
     has_news: bool,
-    /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
-    /// so no worker must be the last to hold it.
-    published: Vec<Arc<Facts>>,
+    /// The mirror's [copy](Mirror::copy) and its tip, at that version.
+    last_version: Option<(u64, Tip)>,
+    /// The next version's.
+    changes: Option<Vec<Replacement>>,
 }
 
 impl Holding {
     pub fn new(layout: SurroundingsLayout) -> Holding {
-        let (mirror, unplaced, published) = Default::default();
+        let (mirror, unplaced) = Default::default();
         Holding {
             mirror,
             atlas: Atlas::new(layout),
@@ -39,7 +44,8 @@ impl Holding {
             unreadable: BTreeMap::new(),
             releases: 0,
             has_news: false,
-            published,
+            last_version: None,
+            changes: None,
         }
     }
 
@@ -56,20 +62,23 @@ impl Holding {
         self.unplaced.extend(change(&mut self.mirror));
     }
 
-    /// Gives the workers the mirror's facts.
-    pub fn publish(&mut self, host: &impl Host) -> Result<()> {
-        let position = self.mirror.head().position;
+    /// Gives the gate the mirror's facts, and its marker.
+    pub fn offer_to(&mut self, gate: &Mutex<Gate>, host: &impl Host) -> Result<()> {
         self.place(host)?;
-        let has_news = std::mem::take(&mut self.has_news);
-        if has_news || self.published.last().is_none_or(|it| it.position != position) {
-            let mut facts = self.atlas.by_place().clone();
-            facts.position = position;
-            facts.unreadable = self.unreadable.values().copied().collect();
-            let facts = Arc::new(facts);
-            host.publish(facts.clone());
-            self.published.push(facts);
+        let (copy, tip, mut gate) = (self.mirror.copy(), self.mirror.tip(), gate.lock());
+        let last = self.last_version.replace((copy, tip));
+        if last.is_some_and(|it| it.0 != copy) {
+            gate.drop_waiting();
         }
-        self.published.retain(|it| Arc::strong_count(it) > 1);
+        gate.marked = self.mirror.marker(CONFIRMED);
+        let changes = self.changes.replace(Vec::new());
+        if std::mem::take(&mut self.has_news) || last != self.last_version {
+            let mut facts = self.atlas.by_place().clone();
+            facts.position = tip.position;
+            facts.unreadable = self.unreadable.values().copied().collect();
+            gate.add(Version { tip, facts: facts.into(), changes, read_at: host.now() });
+        }
+        gate.free_unused();
         Ok(())
     }
 
@@ -80,6 +89,10 @@ impl Holding {
             self.unplaced.extend(self.unreadable.keys().cloned());
         }
         self.has_news |= !self.unplaced.is_empty();
+        let [confirmed, overwritten] = [CONFIRMED, OVERWRITTEN].map(|it| self.mirror.marker(it));
+        let has_read_all =
+            |(copy, tip): (u64, Tip)| copy == self.mirror.copy() && overwritten <= tip.position;
+        self.changes.take_if(|_| !self.last_version.is_some_and(has_read_all));
         // An error leaves only the rest to be done.
         while let Some(names) = self.unplaced.rchunks(BATCH).next() {
             let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
@@ -90,7 +103,12 @@ impl Holding {
                     tracing::error!(name, why, "no player can learn a fact here");
                     self.unreadable.insert(name.clone(), revision);
                 }
-                self.atlas.set(name, fact.unwrap_or(None));
+                let new = fact.unwrap_or(None);
+                let old = self.atlas.set(name, new.clone());
+                let revision = self.mirror.record(name).map_or(0, |it| it.revision);
+                if let Some(changes) = self.changes.as_mut().filter(|_| revision > confirmed) {
+                    changes.push(Replacement { revision, old, new });
+                }
             }
             self.unplaced.truncate(self.unplaced.len() - names.len());
         }

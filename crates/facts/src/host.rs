@@ -32,8 +32,10 @@ pub enum Message {
 /// The answer to any [`Message`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Holds {
-    /// The tip of the facts that the server's workers have, if they have any.
+    /// The tip of the facts that the server can lend, if it has any.
     pub held: Option<Tip>,
+    /// The latest that it knows to be confirmed.
+    pub confirmed: Tip,
     /// See [`Host::noted`].
     pub noted: Option<Tip>,
 }

@@ -23,6 +23,8 @@ pub const BATCH: usize = 4_096;
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
 const CHECK_PRIMARY_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A marker that loses so many races is left to the next change, or to the servers that ask.
+const MARKER_TRIES: usize = 3;
 /// A server that has written no page of a renewal for so long is relieved.
 const RENEWER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
 
@@ -99,6 +101,9 @@ impl Keeper {
         let mut outcome = self.synchronize(facts, &mut changes).await;
         self.racer.end_turn(&facts.host).await;
         if outcome.is_ok() {
+            if facts.owes_marker.swap(false, Relaxed) {
+                mark_confirmed(facts).await.ok();
+            }
             outcome = self.check_primary(&facts.host, !reads.is_empty()).await;
         }
         let trouble = outcome.as_ref().err().map(|why| format!("{why:#}"));
@@ -144,10 +149,9 @@ impl Keeper {
                     renew(facts, head).await?;
                     continue;
                 }
-                // Players were shown a change that has been dropped, and go by no earlier position.
-                Standing::Believed(head) if facts.look(|it| it.head().position) < shown => {
+                Standing::Believed(head) if needs_later_tip(facts, head, shown) => {
                     let nothing = vec![(receipts::PREFIX.into(), None)];
-                    write(facts, facts.look(|it| append_in(head, host, it, shown, nothing))?)
+                    write(facts, facts.look(|it| append_in(head, facts, it, shown, nothing))?)
                         .await?;
                     continue;
                 }
@@ -197,8 +201,8 @@ impl Keeper {
             if facts.look(Mirror::tip) > tip {
                 continue;
             }
-            let (offer, is_sure) =
-                facts.next_term(head, (run, tip), self.believed == Some(run)).await?;
+            let was_believed = self.believed == Some(run) || facts.look(|it| it.has_term_in(run));
+            let (offer, is_sure) = facts.next_term(head, (run, tip), was_believed).await?;
             match (is_in_term, is_sure) {
                 (true, _) => return Ok(Standing::Doubted(HAS_LOST, offer)),
                 (_, false) => return Ok(Standing::Doubted(MAY_HAVE_LOST, offer)),
@@ -277,6 +281,40 @@ impl Standing {
     }
 }
 
+/// Players who were `shown` a change that has been given up go by no earlier position. And the last
+/// changes of an earlier term can be confirmed only beneath one of this term.
+fn needs_later_tip(facts: &Service<impl Host>, head: FactsHead, shown: u64) -> bool {
+    let tip = facts.look(Mirror::tip);
+    let is_stranded = tip.term < head.term && facts.gate.lock().waits_since().is_some();
+    tip.position < shown || is_stranded && check_open(facts).is_ok()
+}
+
+fn check_open(facts: &Service<impl Host>) -> Result<()> {
+    facts.host.check_open(facts.look(|it| it.fence(facts.host.cluster())))
+}
+
+/// Raises the store's marker, unless a change has just done so.
+async fn mark_confirmed(facts: &Service<impl Host>) -> Result<()> {
+    for _ in 0..MARKER_TRIES {
+        check_open(facts)?;
+        let append = facts.look(|it| {
+            let confirmed = confirmed_part(facts, it);
+            it.append_with_markers(facts.host.cluster(), (0, confirmed), 0, Vec::new())
+        });
+        if append.records.is_empty() || write(facts, append).await? {
+            break;
+        }
+        read_store(facts).await?;
+    }
+    facts.publish(false)
+}
+
+/// The position for the mirror's marker. A log without terms takes none, since its tip is its head.
+fn confirmed_part(facts: &Service<impl Host>, mirror: &Mirror) -> u64 {
+    let (tip, confirmed) = (mirror.tip(), facts.gate.lock().confirmed);
+    if tip.term == confirmed.term && tip.term > 0 { tip.min(confirmed).position } else { 0 }
+}
+
 async fn read_store(facts: &Service<impl Host>) -> Result<()> {
     loop {
         let (after, last) = facts.look(|it| (it.position(), it.head()));
@@ -315,7 +353,7 @@ async fn renew(facts: &Service<impl Host>, head: FactsHead) -> Result<()> {
     let host = &facts.host;
     loop {
         let Some(page) = facts.holding.lock().renewal() else { return Ok(()) };
-        if !write(facts, facts.look(|it| append_in(head, host, it, 0, page))?).await? {
+        if !write(facts, facts.look(|it| append_in(head, facts, it, 0, page))?).await? {
             break;
         }
     }
@@ -335,7 +373,7 @@ async fn renew(facts: &Service<impl Host>, head: FactsHead) -> Result<()> {
 /// The transaction that makes these changes in the head's term, from the position `least` on.
 fn append_in(
     head: FactsHead,
-    host: &impl Host,
+    facts: &Service<impl Host>,
     mirror: &Mirror,
     least: u64,
     changes: Vec<(String, Option<Value>)>,
@@ -343,7 +381,9 @@ fn append_in(
     // A loan may have brought another log since the store was judged.
     let is_same = mirror.head().run == head.run && mirror.tip().term <= head.term;
     ensure!(is_same, "the store has restarted meanwhile");
-    Ok(mirror.append(host.cluster(), head.term, least.max(head.confirmed.position + 1), changes))
+    let confirmed = if changes.is_empty() { 0 } else { confirmed_part(facts, mirror) };
+    let least = least.max(head.confirmed.position + 1);
+    Ok(mirror.append_with_markers(facts.host.cluster(), (head.term, confirmed), least, changes))
 }
 
 /// Writes to the store, and then to the mirror. Returns false if another server has written first.
@@ -407,7 +447,7 @@ fn draft(
         }
     }
     let count = values.len() as u64;
-    let append = append_in(standing.head(), host, holding.mirror(), 1_000 * unix_ms, values)?;
+    let append = append_in(standing.head(), facts, holding.mirror(), 1_000 * unix_ms, values)?;
     let first = append.head.position + 1 - count;
     let placed = verdicts.into_iter().zip(offsets);
     Ok((append, placed.map(|(it, offset)| Ok(it?.unwrap_or(first + offset))).collect()))

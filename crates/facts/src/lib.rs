@@ -1,12 +1,14 @@
 //! The world's facts: a log of changes in the store, which every server reads into a [`Mirror`].
 //!
 //! A server that changes a fact appends to the log, on condition that nobody else has meanwhile, so it
-//! can judge the change by its own mirror. It answers once shard 0 has logged the new tip. A store that is
-//! behind a mirror is replaced whole, and one that is behind shard 0 is not used.
+//! can judge the change by its own mirror. It answers once shard 0 has logged the new tip, and only then do
+//! players learn the change. A store that is behind a mirror is replaced whole, and one that is behind
+//! shard 0 is not used.
 //!
 //! All I/O goes through a [`Host`], so the server and the simulator run the same [`Service`].
 
 mod atlas;
+mod gate;
 mod head;
 mod holding;
 mod host;

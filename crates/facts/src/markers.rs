@@ -3,6 +3,12 @@
 
 /// The first change of each term begins with a marker of this name, and then the term.
 pub const TERM: &str = "\tterm ";
+/// With that marker comes one of this name, and then the run of the store that was believed.
+pub const RUN: &str = "\trun ";
+/// The log is confirmed up to this marker's revision.
+pub const CONFIRMED: &str = "\tconfirmed";
+/// No record of a fact with a later revision than this marker's has been replaced by another.
+pub const OVERWRITTEN: &str = "\toverwritten";
 /// An operator has given up every earlier change that this log lacks.
 pub const ACCEPTED_LOSS: &str = "\taccepted";
 /// Every fact has a later revision than the last accepted loss.

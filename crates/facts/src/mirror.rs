@@ -5,10 +5,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use surefoot_types::facts_head::Tip;
+use surefoot_types::store::Run;
 
 use crate::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 use crate::markers::{
-    ACCEPTED_LOSS, FENCE, Fence, RENEWED, REPLACED, TERM, TORN, is_marker, is_termless,
+    ACCEPTED_LOSS, CONFIRMED, FENCE, Fence, OVERWRITTEN, RENEWED, REPLACED, RUN, TERM, TORN,
+    is_marker, is_termless,
 };
 use crate::receipts;
 
@@ -31,6 +33,8 @@ pub struct Mirror {
     behind: Option<Box<Mirror>>,
     /// Every fact up to this name has been renewed since the accepted loss of this revision.
     renewed: (u64, String),
+    /// How often it has been replaced whole.
+    copy: u64,
 }
 
 #[derive(Default)]
@@ -61,6 +65,10 @@ fn continues<'a>(
         && head.position >= position
         && head.purged <= position.max(began.position)
         && !records.any(|(at, it)| *at > began.position && it.name == REPLACED)
+}
+
+fn is_fact(name: &str) -> bool {
+    !is_marker(name) && !name.starts_with(receipts::PREFIX)
 }
 
 impl Mirror {
@@ -123,8 +131,7 @@ impl Mirror {
             }
             None => ours.value.is_some() && ours.revision > other.head.purged,
         };
-        let is_fact = |it: &&Record| !is_marker(&it.name) && !it.name.starts_with(receipts::PREFIX);
-        let records = self.by_name.values().map(|(_, it)| it).filter(is_fact);
+        let records = self.by_name.values().map(|(_, it)| it).filter(|it| is_fact(&it.name));
         records.filter(is_unknown).map(|it| it.name.as_str()).collect()
     }
 
@@ -135,8 +142,18 @@ impl Mirror {
         fences.max().map(|(revision, version)| Fence { revision, version })
     }
 
+    /// While this stays the same, the log only grows.
+    pub(crate) fn copy(&self) -> u64 {
+        self.copy
+    }
+
+    /// Whether a term has begun in this run of the store, which then had every confirmed change.
+    pub(crate) fn has_term_in(&self, run: Run) -> bool {
+        self.marker(&format!("{RUN}{}", run.0)) > 0
+    }
+
     /// A marker's revision, or 0.
-    fn marker(&self, name: &str) -> u64 {
+    pub(crate) fn marker(&self, name: &str) -> u64 {
         self.record(name).map_or(0, |it| it.revision)
     }
 
@@ -194,7 +211,7 @@ impl Mirror {
     fn replace_by(&mut self, other: Mirror) -> Vec<String> {
         let has_changed = |name: &&String| self.get(name) != other.get(name);
         let changed = self.differences(&other).filter(has_changed).cloned().collect();
-        *self = other;
+        *self = Mirror { copy: self.copy + 1, ..other };
         changed
     }
 
@@ -317,14 +334,47 @@ impl Mirror {
         least: u64,
         changes: impl IntoIterator<Item = (String, Option<Value>)>,
     ) -> Append {
+        self.append_after(Vec::new(), cluster, term, least, changes)
+    }
+
+    /// The same from a server, which knows the log to be `confirmed` up to that position. With no
+    /// changes and no new term, it does not move the tip.
+    pub(crate) fn append_with_markers(
+        &self,
+        cluster: u64,
+        (term, confirmed): (u64, u64),
+        least: u64,
+        changes: Vec<(String, Option<Value>)>,
+    ) -> Append {
+        let facts = changes.iter().filter(|(name, _)| is_fact(name));
+        let overwritten = facts.filter_map(|(name, _)| Some(self.record(name)?.revision)).max();
+        let raised = [(CONFIRMED, confirmed), (OVERWRITTEN, overwritten.unwrap_or(0))];
+        let raised = raised.into_iter().filter(|(name, revision)| *revision > self.marker(name));
+        let markers = raised.map(|(name, revision)| (name.into(), Some(revision)));
+        let run = (term > self.tip.term).then(|| (format!("{RUN}{}", self.head.run.0), None));
+        self.append_after(markers.chain(run).collect(), cluster, term, least, changes)
+    }
+
+    /// The `markers` come first. A record's revision is its position, unless its marker gives another.
+    fn append_after(
+        &self,
+        mut markers: Vec<(String, Option<u64>)>,
+        cluster: u64,
+        term: u64,
+        least: u64,
+        changes: impl IntoIterator<Item = (String, Option<Value>)>,
+    ) -> Append {
         let (expected, positions) = (self.head, least.max(self.head.position + 1)..);
-        let marker = (term > self.tip.term).then(|| (format!("{TERM}{term}"), None));
-        let changed = |((name, value), revision)| (revision, Record { name, revision, value });
-        let records = Vec::from_iter(marker.into_iter().chain(changes).zip(positions).map(changed));
+        markers.extend((term > self.tip.term).then(|| (format!("{TERM}{term}"), None)));
+        let markers = markers.into_iter().map(|(name, revision)| (name, revision, None));
+        let all = markers.chain(changes.into_iter().map(|(name, value)| (name, None, value)));
+        let records = Vec::from_iter(all.zip(positions).map(|((name, revision, value), at)| {
+            (at, Record { name, revision: revision.unwrap_or(at), value })
+        }));
         let position = records.last().map_or(expected.position, |(at, _)| *at);
 
         // The record that makes the tip stays until there is a later one.
-        let moves_tip = records.iter().any(|(_, it)| !is_termless(&it.name));
+        let moves_tip = records.iter().any(|(at, it)| it.revision == *at && !is_termless(&it.name));
         let old = self.deletions.range(..position.saturating_sub(DELETIONS_KEPT_US));
         let old = old.take(if moves_tip { PAGE_RECORDS } else { 0 });
         let mut removed = Vec::from_iter(old.map(|(at, _)| *at));

@@ -1,8 +1,8 @@
 //! What a server's API asks of the facts, and the state that its tasks share.
 
 use std::fmt::Display;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
@@ -13,6 +13,7 @@ use surefoot_game::{SurroundingsLayout, Time};
 use surefoot_types::facts_head::{FactsHead, Tip};
 use surefoot_types::map::ServerId;
 
+use crate::gate::Gate;
 use crate::holding::Holding;
 use crate::turns::Turns;
 use crate::{Host, Keeper, Mirror, PassedOn, Record, Value};
@@ -20,6 +21,8 @@ use crate::{Host, Keeper, Mirror, PassedOn, Record, Value};
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// After that long, the peers will have asked for themselves whether a change is confirmed.
+const MARKED_WITHIN: Duration = Duration::from_millis(100);
 
 /// What a request came to.
 pub type Answer<T> = Result<T, Refusal>;
@@ -85,7 +88,10 @@ pub struct Service<H> {
     pub host: H,
     jobs: Mutex<mpsc::Sender<Job>>,
     pub(crate) holding: Mutex<Holding>,
-    /// The tip of the facts that the workers have, and the tasks that wait for a later one.
+    pub(crate) gate: Mutex<Gate>,
+    /// Whether this server has confirmed a change that the store's marker may lack.
+    pub(crate) owes_marker: AtomicBool,
+    /// The tip of the facts that the gate has, and the tasks that wait for a later one.
     held: Mutex<(Option<Tip>, Vec<oneshot::Sender<()>>)>,
     /// The furthest position that this server's shards may have gone by.
     pub(crate) shown: AtomicU64,
@@ -103,11 +109,13 @@ impl<H: Host> Service<H> {
     pub fn new(host: H, layout: SurroundingsLayout) -> (Service<H>, Keeper) {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         let (held, shown, head, head_answered_at, confirming) = Default::default();
-        let (borrowing, turns) = Default::default();
+        let (borrowing, turns, gate, owes_marker) = Default::default();
         let service = Service {
             host,
             jobs: jobs.into(),
             holding: Holding::new(layout).into(),
+            gate,
+            owes_marker,
             held,
             shown,
             head,
@@ -140,7 +148,14 @@ impl<H: Host> Service<H> {
 
     async fn submit(&self, edits: Vec<Edit>, way: Way) -> Answer<Vec<Record>> {
         match self.queue(|reply| Job::Change(Change { edits, way, reply })).await? {
-            Outcome::Judged(verdict, Some(tip)) => self.confirm(tip).await.and(verdict),
+            Outcome::Judged(verdict, Some(tip)) => {
+                self.confirm(tip).await?;
+                // Without the marker, a crash of shard 0's leader just now would keep the change from the players.
+                if self.gate.lock().marked < tip.position {
+                    self.host.within(MARKED_WITHIN, self.read(|_| ())).await;
+                }
+                verdict
+            }
             Outcome::Judged(verdict, None) => verdict,
             Outcome::PassOn(writer, edits) => self.pass_on(writer, edits).await,
         }
@@ -177,7 +192,7 @@ impl<H: Host> Service<H> {
         look(self.holding.lock().mirror())
     }
 
-    /// The tip of the facts that the workers were last given.
+    /// The tip of this server's facts. Its workers have those that are confirmed.
     pub fn held(&self) -> Option<Tip> {
         self.held.lock().0
     }
@@ -213,20 +228,31 @@ impl<H: Host> Service<H> {
         self.head().confirmed.max(self.host.noted().unwrap_or_default())
     }
 
-    /// Gives the workers the mirror's facts. But players keep what they know, rather than learn facts
-    /// that are known to be old.
+    /// Gives the workers the mirror's confirmed facts. But players keep what they know, rather than learn
+    /// facts that are known to be old.
     pub(crate) fn publish(&self, is_believed: bool) -> anyhow::Result<()> {
         let mut holding = self.holding.lock();
-        let (tip, position) = (holding.mirror().tip(), holding.mirror().head().position);
+        let tip = holding.mirror().tip();
         let is_fit = is_believed || self.held().is_some() || tip >= self.least_tip();
         if !is_fit || holding.mirror().is_torn() {
             return Ok(());
         }
-        self.shown.fetch_max(position, Relaxed);
         if self.held() != Some(tip) {
             *self.held.lock() = (Some(tip), Vec::new());
         }
-        holding.publish(&self.host)
+        holding.offer_to(&self.gate, &self.host)?;
+        self.learn(Tip::default());
+        Ok(())
+    }
+
+    /// Gives the workers whatever has waited for the news that this tip is confirmed.
+    pub(crate) fn learn(&self, confirmed: Tip) {
+        let mut gate = self.gate.lock();
+        gate.confirmed = gate.confirmed.max(confirmed);
+        if let Some(facts) = gate.pass() {
+            self.shown.fetch_max(facts.position, Relaxed);
+            self.host.publish(facts);
+        }
     }
 
     async fn queue<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {

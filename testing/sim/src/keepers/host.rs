@@ -236,10 +236,10 @@ impl Host for Machine {
         let listing = listing_of(&facts);
         tracing::debug!("server {} publishes {} {listing:?}", self.id.0, facts.position);
         let verdict = self.scene.judge.borrow().check_whole(&listing);
+        let verdict =
+            verdict.and(self.scene.judge.borrow_mut().check_shown(facts.position, &listing));
         self.scene.note(verdict, &format!("server {} gives its workers", self.id.0));
         self.scene.shown.update(|it| it.max(facts.position));
-        let mut server = self.scene.server(self.id);
-        let held = server.process.as_ref().and_then(|it| it.held());
-        (server.published, server.has_held) = (Some(facts), server.has_held.max(held));
+        self.scene.server(self.id).published = Some(facts);
     }
 }

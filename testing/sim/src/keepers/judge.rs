@@ -33,6 +33,8 @@ pub(super) struct Judge {
     /// While two copies of the store are in use, a server may list the facts of the wrong one.
     pub lists_may_be_old: bool,
     pub confirmed: u64,
+    /// What workers have been given, by its position.
+    shown: BTreeMap<u64, Listing>,
 }
 
 impl Judge {
@@ -78,6 +80,25 @@ impl Judge {
                 return Err(("half a change", detail));
             }
         }
+        Ok(())
+    }
+
+    /// A shard goes on with any facts of the same position or a later one, so those must take nobody back.
+    pub fn check_shown(&mut self, position: u64, listing: &Listing) -> Verdict {
+        let earlier = self.shown.range(..=position).next_back().map(|(_, it)| (it, listing));
+        let later = self.shown.range(position..).next().map(|(_, it)| (listing, it));
+        for (old, new) in earlier.into_iter().chain(later) {
+            let is_kept = |fact: usize, change: &usize| {
+                new.get(&fact) == Some(change) || self.history(new, fact).contains(change)
+            };
+            let is_undone = |(fact, change): &(&usize, &usize)| {
+                **fact % GROUP < 2 && !is_kept(**fact, change) && !self.is_given_up(**change)
+            };
+            if let Some((_, change)) = old.iter().find(is_undone) {
+                return Err(("going back", format!("players knew change {change}, which is gone")));
+            }
+        }
+        self.shown.insert(position, listing.clone());
         Ok(())
     }
 

@@ -111,14 +111,18 @@ struct Server {
     map: Map,
     heard: BTreeMap<ServerId, Time>,
     published: Option<Arc<Facts>>,
-    /// The furthest that any of its processes has held.
-    has_held: Option<Tip>,
+    /// The furthest that any of its earlier processes has held.
+    had_held: Option<Tip>,
 }
 
 impl Server {
     fn new(zone: u16, rng: &mut Rng) -> Server {
         let (date_ahead_ms, noted) = (rng.within(0..20), Some(Tip::default()));
         Server { zone, date_ahead_ms, noted, ..Server::default() }
+    }
+
+    fn has_held(&self) -> Option<Tip> {
+        self.had_held.max(self.process.as_ref().and_then(|it| it.held()))
     }
 }
 
@@ -290,6 +294,7 @@ impl Scene {
     fn end(&self, id: ServerId) {
         self.tasks.end(|owner| owner == Some(id));
         let mut server = self.server(id);
+        server.had_held = server.has_held();
         (server.process, server.is_listening, server.published) = (None, false, None);
     }
 

@@ -65,7 +65,7 @@ impl Scene {
     /// A change can have been confirmed only if two servers have held it. A salvaged shard cannot tell even that.
     fn may_have_lost(&self) -> bool {
         let servers = self.servers.borrow();
-        let mut ever = Vec::from_iter(servers.iter().map(|it| it.has_held));
+        let mut ever = Vec::from_iter(servers.iter().map(|it| it.has_held()));
         ever.sort();
         let holders = if self.shard.borrow().was_salvaged() { 1 } else { 2 };
         let held = servers.iter().filter_map(|it| it.process.as_ref()?.held()).max();

@@ -1,0 +1,108 @@
+//! Holding back from the workers every change that is not known to be confirmed.
+//!
+//! The store may lose any other, and its players would then go back to an earlier fact. A server mostly
+//! learns of a confirmation from a marker in the store, and otherwise from shard 0 or from a peer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use surefoot_game::Time;
+use surefoot_types::facts::{Fact, Facts};
+use surefoot_types::facts_head::Tip;
+
+/// While shard 0 is stalled, every change adds a version.
+const MOST_WAITING: usize = 64;
+
+/// The facts of one log, as they were at its tip.
+pub(crate) struct Version {
+    pub tip: Tip,
+    pub facts: Arc<Facts>,
+    /// Every change since the last version that was not marked as confirmed, in order. It is `None` if
+    /// some fact has had a value meanwhile that this server never read.
+    pub changes: Option<Vec<Replacement>>,
+    pub read_at: Time,
+}
+
+/// One change of one fact.
+pub(crate) struct Replacement {
+    pub revision: u64,
+    pub old: Option<Arc<Fact>>,
+    pub new: Option<Arc<Fact>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    /// They are all of one log, and the oldest is first.
+    waiting: VecDeque<Version>,
+    /// That log's own marker says that it is confirmed up to this position.
+    pub marked: u64,
+    /// Every log of this term is confirmed up to this position.
+    pub confirmed: Tip,
+    /// Of the last facts that have passed.
+    position: u64,
+    /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
+    /// so no worker must be the last to hold it.
+    passed: Vec<Arc<Facts>>,
+}
+
+impl Gate {
+    pub fn add(&mut self, mut version: Version) {
+        if self.waiting.len() == MOST_WAITING {
+            self.waiting.pop_back();
+            version.changes = None;
+        }
+        self.waiting.push_back(version);
+    }
+
+    /// The next version is of another copy of the log, whose marker says nothing of those that wait.
+    pub fn drop_waiting(&mut self) {
+        self.waiting.clear();
+    }
+
+    pub fn free_unused(&mut self) {
+        self.passed.retain(|it| Arc::strong_count(it) > 1);
+    }
+
+    /// When the oldest change that is held back was read.
+    pub fn waits_since(&self) -> Option<Time> {
+        self.waiting.front().map(|it| it.read_at)
+    }
+
+    /// How far the log with this tip is known to be confirmed.
+    fn confirmed_part(&self, tip: Tip) -> u64 {
+        let position = match tip.term {
+            // Earlier builds kept no record of it.
+            0 => tip.position,
+            term if term == self.confirmed.term => self.confirmed.position.max(self.marked),
+            _ => self.marked,
+        };
+        position.min(tip.position)
+    }
+
+    /// The latest facts that are all confirmed, unless they have passed already.
+    pub fn pass(&mut self) -> Option<Arc<Facts>> {
+        let is_confirmed = |it: &Version| self.confirmed_part(it.tip) == it.tip.position;
+        let count = self.waiting.iter().rposition(is_confirmed).map_or(0, |at| at + 1);
+        let whole = self.waiting.drain(..count).next_back().map(|it| (it.tip.term, it.facts));
+        self.position = whole.as_ref().map_or(self.position, |(_, it)| it.position);
+        let (term, facts) = self.confirmed_part_of_next().or(whole)?;
+        self.position = facts.position;
+        self.confirmed = self.confirmed.max(Tip { term, position: facts.position });
+        self.passed.push(facts.clone());
+        Some(facts)
+    }
+
+    /// A confirmed change must not wait for a later one that was read with it: shard 0 may be failing over.
+    fn confirmed_part_of_next(&self) -> Option<(u64, Arc<Facts>)> {
+        let Version { tip, facts, changes, .. } = self.waiting.front()?;
+        let position = Some(self.confirmed_part(*tip)).filter(|it| *it > self.position)?;
+        let undone = changes.as_ref()?.iter().rev().filter(|it| it.revision > position);
+        let mut facts = Facts::clone(facts);
+        for Replacement { old, new, .. } in undone {
+            new.iter().for_each(|it| facts.remove(it));
+            old.iter().for_each(|it| facts.insert(it.clone()));
+        }
+        facts.position = position;
+        Some((tip.term, facts.into()))
+    }
+}

@@ -1,0 +1,43 @@
+# Players learn only confirmed facts
+
+## The problem, and how we knew
+
+A server gave its workers whatever the store had. In the schedule `world-unconfirmed`, one server alone reaches the store, writes changes that nobody can confirm, and dies as the store goes back. Its players went back to earlier facts, untold, in three runs of three.
+The promises had been reworded to allow that. [The design of the head](facts-head.md#the-options) had turned down the cure, since every server would ask shard 0 about every change, and its failover would delay doors that were confirmed already.
+
+In `world-losses`, every server loses its disk and the store never restarts. Facts then gave 503 for good, because only a running process remembered that the store had been believed.
+
+## The options
+
+All but the last were judged on paper.
+
+| Option | Why not |
+| --- | --- |
+| A server holds back only its own writes, until a second server has them | It needs no new message, and passes the schedule. But two servers that are cut off with the store still show what is then dropped |
+| A change that a shard has gone by counts as confirmed | That is [the stall](../bugs/unconfirmed-change-stalls-facts.md) that the head was built to end |
+| Every server asks shard 0 about each change | Up to 40 entries a second in that log for each server, and a door that is confirmed just before a failover waits for it |
+| The server that confirms tells every other | A message for each server and change. A server that is cut off from its peers' API learns nothing, though it reads the store |
+| The store keeps a replaced record until its successor is confirmed | It is exact, but changes mirrors, loans, replacements, merges and patches, and ends the overlap of one write with the last one's confirmation |
+| **A marker in the store, and a gate before the workers** | Chosen. It changes what is published, and not how logs are judged |
+
+## The design
+
+- Each version of the index waits in the **gate** until its tip is known to be confirmed.
+- The server that confirms a change writes a marker with that position, in its next transaction or alone, and then answers. It waits 100 ms for that at most. So the news comes with the poll that every server makes anyway, and a failover of shard 0 cannot hold it up.
+- Peers' answers carry the confirmed tip too, for a store that has died. A server asks shard 0 about a version that has waited 60 ms. After 400 ms it confirms that itself, since the writer may have died.
+- A poll often brings a confirmed change together with a later one that is not. The gate then undoes the later one in a copy. That is exact only if the reader saw every value that has been replaced, which a second marker tells: the highest revision that was overwritten.
+- A term's first change names the run of the store. A run cannot go back, so after a salvage of shard 0 that marker stands for the memory of a process that had believed it.
+
+## What it costs
+
+- A change that meets no other takes a second commit in the store before its answer.
+- A confirmed change waits for shard 0's failover if its fact is changed again within one poll, and the leader dies before the second change is confirmed.
+- A server that starts while shard 0 is stalled, on a log that ends with an unconfirmed change, has no facts for its players until the stall ends.
+
+## What it showed
+
+The story `facts` now judges every index that a worker is given: none may lack a change that one of an earlier position had, unless an operator has given that up. Seeds 0 to 1,000 pass. The planted bug `facts-shown-unconfirmed` opens the gate for a term with no confirmed change, and 7 of 100 seeds fail.
+
+Both schedules ran unchanged with seed 1, on a dev build, and W1 held in both. They shared four cores with a compiler or the simulator, and each broke one limit of time in the view servers: over 1% of rewinds failed in `world-unconfirmed` (W3), and a neighbour waited 0.6 s in `world-losses` (N2).
+
+A change's latency, and `cargo xtask trials world`, have not been measured again.
