@@ -87,9 +87,6 @@ fn token(relayed: bool) -> Token {
 }
 
 /// Packets of every kind. The client's ticks never fall, and it never sends without end.
-///
-/// Only the first state under a new key can be of another world, whose ticks are its own. The client must
-/// then tell the game which tick it has lost and where it goes on, or the ticks count as fallen.
 pub fn client(bytes: &[u8]) {
     let Some((relayed, bytes)) = bytes.split_first() else { return };
     let token = token(relayed % 2 == 1);
@@ -141,17 +138,10 @@ pub fn client(bytes: &[u8]) {
         }
         for mut packet in perhaps_in_parts(&key, packet, from) {
             let key = client.uplink().map(|it| it.key.0);
-            let _ = client.handle_datagram(now, endpoint(from), &mut packet, |event| match event {
-                Event::Confirmed { .. } => used_keys.push(key),
-                Event::ProgressLost { confirmed, resumed }
-                    if !used_keys.contains(&key)
-                        && confirmed == Some(ticks[0])
-                        && resumed < ticks[0] =>
-                {
+            let _ = client.handle_datagram(now, endpoint(from), &mut packet, |event| {
+                if let Some(resumed) = new_world(&mut used_keys, key, ticks[0], event) {
                     (ticks, played) = ([resumed; 2], Vec::new());
-                    used_keys.push(key);
                 }
-                _ => {}
             });
         }
         let _ = (client.status(now), client.drawn_position_mm(now), client.endpoint());
@@ -166,6 +156,20 @@ pub fn client(bytes: &[u8]) {
             ticks = [confirmed, predicted];
         }
     }
+}
+
+/// Only the first state under a new key can be of another world, whose ticks are its own. The client must
+/// then tell the game which tick it has lost and where it goes on, or the ticks count as fallen.
+fn new_world<K: PartialEq>(used: &mut Vec<K>, key: K, last: Tick, event: Event) -> Option<Tick> {
+    let resumed = match event {
+        Event::Confirmed { .. } => None,
+        Event::ProgressLost { confirmed, resumed } if confirmed == Some(last) && resumed < last => {
+            Some(resumed).filter(|_| !used.contains(&key))
+        }
+        _ => return None,
+    };
+    used.push(key);
+    resumed
 }
 
 fn drain(client: &mut Client<Toy>, now: Time, attempt: &mut [u8; 8]) {
