@@ -151,20 +151,17 @@ impl Journal {
     fn write_frame(&mut self, shared: &Shared, batches: &[Batch]) -> io::Result<()> {
         let started = Instant::now();
         let number = self.head.synced.next();
-        let all = std::env::var("SF_EXP").unwrap_or_default();
-        let all: Vec<_> = all.split(';').collect();
-        let skip = all[std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize % all.len()].contains("nodisk");
         let file = match self.file.take() {
             Some(file) if self.layout.end < shared.options.segment_bytes.max(1) => file,
             _ => self.roll(shared, number)?,
         };
         let mut end = self.layout.end;
         let size = self.writer.write((self.head.stamp, number), batches, |blocks| {
-            if !skip { shared.when_there_is_room(|| file.write_all_at(blocks, end))?; }
+            shared.when_there_is_room(|| file.write_all_at(blocks, end))?;
             end += blocks.len() as u64;
             Ok(())
         })?;
-        if !skip { file.sync_data()?; }
+        file.sync_data()?;
         self.head.synced = number;
         shared.when_there_is_room(|| self.head.write(&self.head_file))?;
 

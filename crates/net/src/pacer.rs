@@ -78,9 +78,6 @@ impl Pacer {
 
     /// How long to nap after a pass that `took` so long, and emptied the queues.
     pub fn choose_nap(&mut self, took: Duration) -> Duration {
-        if let period @ 1.. = crate::knob::period() {
-            return Duration::from_micros(period).saturating_sub(took);
-        }
         let usual = self.fixed_nap.unwrap_or(LONGEST_NAP);
         let longest = usual.min((NAPS_IN_LONGEST_PERIOD * usual).saturating_sub(took));
         let Sums { turns, cost, forgone } = &mut self.sums;
