@@ -28,7 +28,7 @@ use surefoot_game::Time;
 use crate::gossip::{ClusterView, DOWN_AFTER};
 use crate::link::links::Links;
 use crate::link::message::Frame;
-use crate::map::ServerId;
+use crate::map::{Member, Peer, ServerId};
 use crate::time::interval::Interval;
 
 const LEASE: Duration = Duration::from_secs(2);
@@ -39,6 +39,10 @@ pub const OUTLAST_LEASES: Duration = LEASE.saturating_add(DOWN_AFTER);
 const GAP_PER_QUESTION: Duration = Duration::from_micros(500);
 /// Such a round asks so many more members than a quorum needs.
 const SPARE_QUESTIONS: usize = 2;
+/// Any other round is spread over ticks, since a hundred datagrams at once hold up the log behind
+/// them. A tick has so many questions, or more if the round would take over so many ticks.
+const QUESTIONS_PER_TICK: usize = 12;
+const MOST_TICKS_PER_ROUND: usize = 20;
 /// An answer that has waited this long for the peers waits for the coordinator as well.
 const PEERS_PATIENCE: Duration = Duration::from_millis(50);
 
@@ -51,6 +55,8 @@ pub(crate) struct LeaseRenewal {
     asked_at: Time,
     /// How many members were asked then.
     questions: u32,
+    /// Those of them whose question has yet to leave, the next last.
+    unasked: Vec<Peer>,
     asked_all: Interval,
     /// The first and the last moment since which an answer waits for a renewal.
     awaited: Option<(Time, Time)>,
@@ -58,28 +64,34 @@ pub(crate) struct LeaseRenewal {
 
 impl LeaseRenewal {
     /// Asks early enough that the coordinator need not be asked, and again if a round was lost.
-    pub fn ask_if_due(&mut self, now: Time, links: &mut Links, view: &ClusterView, lease: Lease) {
-        if now - lease.renewed_at > LEASE / 4 || self.is_overdue(now) {
-            self.ask(now, links, view, usize::MAX);
+    pub fn ask_if_due(&mut self, now: Time, view: &ClusterView, lease: Lease) {
+        if (now - lease.renewed_at > LEASE / 4 || self.is_overdue(now)) && self.unasked.is_empty() {
+            self.begin_round(now, view, usize::MAX);
         }
     }
 
     /// Asks every member, unless that has been done within `period`.
-    pub fn ask_every(
-        &mut self,
-        period: Duration,
-        now: Time,
-        links: &mut Links,
-        view: &ClusterView,
-    ) {
-        if self.asked_all.is_due(now, period) {
-            self.ask(now, links, view, usize::MAX);
+    pub fn ask_every(&mut self, period: Duration, now: Time, view: &ClusterView) {
+        if self.asked_all.is_due(now, period) && self.unasked.is_empty() {
+            self.begin_round(now, view, usize::MAX);
+        }
+    }
+
+    /// Sends this tick's share of the round's questions.
+    pub fn send_due(&mut self, now: Time, links: &mut Links) {
+        let share = (self.questions as usize).div_ceil(MOST_TICKS_PER_ROUND);
+        self.send(share.max(QUESTIONS_PER_TICK), now, links);
+    }
+
+    fn send(&mut self, most: usize, now: Time, links: &mut Links) {
+        for peer in self.unasked.drain(self.unasked.len().saturating_sub(most)..).rev() {
+            links.send(peer, &Frame::AskEras { asked_at: now });
         }
     }
 
     /// Asks one worker of each of so many other members: those that agreed last, and among those the
     /// next after this server, so that all are asked alike.
-    fn ask(&mut self, now: Time, links: &mut Links, view: &ClusterView, most: usize) {
+    fn begin_round(&mut self, now: Time, view: &ClusterView, most: usize) {
         let me = view.me().worker;
         let mut others = Vec::from_iter(view.members().filter(|it| it.id != me.server));
         others.sort_by_cached_key(|it| (Reverse(self.agreed_at.get(&it.id)), it.id < me.server));
@@ -88,13 +100,8 @@ impl LeaseRenewal {
         }
         others.truncate(most);
         (self.asked_at, self.questions) = (now, others.len() as u32);
-        for member in others {
-            if let Some((peer, _)) =
-                member.peers().nth(usize::from(me.index) % member.workers.len())
-            {
-                links.send(peer, &Frame::AskEras { asked_at: now });
-            }
-        }
+        let across = |it: &&Member| it.peers().nth(usize::from(me.index) % it.workers.len());
+        self.unasked = others.iter().rev().filter_map(across).map(|(peer, _)| peer).collect();
     }
 
     pub fn note_agreement(&mut self, server: ServerId, asked_at: Time) {
@@ -131,12 +138,15 @@ impl LeaseRenewal {
         if lease.was_renewed_since(*first) {
             *first = *last;
         }
-        if self.asked_at < *last && now - self.asked_at >= GAP_PER_QUESTION * self.questions {
+        let last = *last;
+        self.send(usize::MAX, now, links);
+        if self.asked_at < last && now - self.asked_at >= GAP_PER_QUESTION * self.questions {
             let most = match lease.was_renewed_since(self.asked_at) {
                 true => view.lease_quorum() + SPARE_QUESTIONS - 1,
                 false => usize::MAX,
             };
-            self.ask(now, links, view, most);
+            self.begin_round(now, view, most);
+            self.send(most, now, links);
         }
     }
 }
@@ -210,7 +220,57 @@ impl Lease {
 
 #[cfg(test)]
 mod tests {
+    use surefoot_game::TICK;
+    use surefoot_wire::Secret;
+
     use super::*;
+    use crate::gossip::Gossip;
+    use crate::io::outbox::Datagrams;
+    use crate::map::{Incarnation, Ports};
+    use crate::settings::{Keys, Settings};
+
+    /// How many of so many servers are asked in each tick of a round. An answer waits from `awaited_at`.
+    fn asked_by_tick(servers: u16, awaited_at: u32) -> Vec<usize> {
+        let members = Vec::from_iter((0..servers).map(|id| {
+            let at = ([127, 0, 0, 1], id).into();
+            Member {
+                id: ServerId(id),
+                incarnation: Incarnation(1),
+                zone: String::new(),
+                admin: at,
+                workers: vec![Ports { players: at, players_ipv6: None, peers: at }],
+                departures: Default::default(),
+            }
+        }));
+        let (me, lease) = (members[0].peers().next().unwrap().0, Lease::new(Time(0)));
+        let (mut gossip, mut links) = (Gossip::new(me, 1), Links::new(me, &Settings::default(), 0));
+        for member in &members {
+            gossip.admit(Time(0), member);
+            links.connect(Time(0), member);
+        }
+        let keys = Keys::new(1, &[Secret([1; 32])], &[Secret([1; 32])]).unwrap().peers;
+        let (mut renewal, began) = (LeaseRenewal::default(), Time(0) + LEASE / 3);
+        renewal.ask_if_due(began, gossip.view(), lease);
+        let tick = |nth| {
+            let (now, mut sent) = (began + TICK * nth, Datagrams::default());
+            renewal.send_due(now, &mut links);
+            if nth == awaited_at {
+                renewal.await_renewal(now);
+                renewal.ask_if_awaited(now, &mut links, gossip.view(), lease);
+            }
+            links.flush(now, (false, false), &keys, &mut sent);
+            sent.iter().count()
+        };
+        (0..).map(tick).take_while(|asked| *asked > 0).collect()
+    }
+
+    #[test]
+    fn a_large_round_is_spread_over_ticks_unless_an_answer_waits() {
+        assert_eq!(asked_by_tick(13, u32::MAX), [12]);
+        assert_eq!(asked_by_tick(40, u32::MAX), [12, 12, 12, 3]);
+        assert_eq!(asked_by_tick(1_001, u32::MAX), [50; MOST_TICKS_PER_ROUND]);
+        assert_eq!(asked_by_tick(100, 1), [12, 87]);
+    }
 
     /// The coordinator last answers at 10 s. Each other member falls silent at its given second.
     fn holds_at_20_s(silent_from: &[u64]) -> bool {

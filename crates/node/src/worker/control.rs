@@ -62,6 +62,7 @@ impl Control {
         if ends_interval || cx.env.wall_clock.unix_ms(now).is_none() {
             agree_on_date(cx, shards);
         }
+        cx.renewal.send_due(now, &mut cx.io.links);
         cx.io.links.report_silences(now, |peer, round_trip| {
             tracing::warn!(peer = %peer.worker, ?round_trip, "suspecting a peer that is silent");
             cx.io.counters.suspicions[Suspicion::Silent] += 1;
@@ -119,7 +120,7 @@ fn renew_lease<G: Game>(cx: &mut Context<G>, shards: &Shards<G>) {
         return cx.lease.renew(now);
     }
     cx.lease.renew_by_peers(now, cx.gossip.view(), &cx.renewal, shards.era_sum());
-    cx.renewal.ask_if_due(now, &mut cx.io.links, cx.gossip.view(), cx.lease);
+    cx.renewal.ask_if_due(now, cx.gossip.view(), cx.lease);
 }
 
 /// The answers that renew a lease carry the clocks, so a leader has seldom to ask for those.
@@ -131,7 +132,7 @@ fn agree_on_date<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
         shards.for_each_awake(|it| it.core.replica.iter_mut().for_each(|it| it.hold_clock(gained)));
     }
     cx.vitals.load.lacks_date = cx.env.wall_clock.is_overdue(now);
-    cx.renewal.ask_every(cx.env.wall_clock.ask_every(now), now, &mut cx.io.links, view);
+    cx.renewal.ask_every(cx.env.wall_clock.ask_every(now), now, view);
 }
 
 /// False while a loss waits whose leader may know another process by this server's ID. That one may
