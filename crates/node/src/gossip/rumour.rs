@@ -22,6 +22,7 @@ const SESSIONS_PRECISION: u32 = 32;
 /// Its lateness is news once that has changed by about half, and by so many steps.
 const LATENESS_PRECISION: u8 = 4;
 
+#[derive(Clone)]
 pub(super) struct Rumour {
     pub peer: Peer,
     /// The latest of the worker's rounds that has been heard of.

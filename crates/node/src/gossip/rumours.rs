@@ -9,7 +9,7 @@ use crate::map::{ServerId, WorkerId};
 /// A round tells of at most so many workers that are down. Only a server that has started since needs that.
 const DOWN_PER_ROUND: usize = 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Rumours {
     up: BTreeMap<WorkerId, Rumour>,
     down: BTreeMap<WorkerId, Rumour>,

@@ -11,7 +11,29 @@ use crate::rank::Rank;
 use crate::shard::Shard;
 use crate::status::{Condition, Exposure, Load, ServerStatus, ShardHealth, ShardStatus, Status};
 
-pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status {
+/// A copy of all that a status is made from. In a large fleet the making takes milliseconds, so
+/// another thread than the worker's can do it.
+#[derive(Clone)]
+pub struct StatusSource {
+    view: ClusterView,
+    /// Each shard's placement, and whether this worker is taking it over with proof.
+    shards: Vec<(ShardId, Placement, bool)>,
+}
+
+impl StatusSource {
+    pub(crate) fn copy<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> StatusSource {
+        let shards =
+            shards.iter().map(|it| (it.core.id, it.core.placement.clone(), it.has_proof()));
+        StatusSource { view: view.clone(), shards: shards.collect() }
+    }
+
+    /// The whole cluster, as the worker saw it.
+    pub fn status(&self) -> Status {
+        status(&self.view, &self.shards)
+    }
+}
+
+fn status(view: &ClusterView, shards: &[(ShardId, Placement, bool)]) -> Status {
     let servers = view.unretired().map(|member| {
         let mut reports = member.peers().map(|(peer, _)| (view.load(peer), view.round(peer)));
         // The workers of a server that has left are down.
@@ -21,19 +43,18 @@ pub(crate) fn status<G: Game>(view: &ClusterView, shards: &[Shard<G>]) -> Status
     });
     let lacks_zones = view.is_zoned() && view.working_zones() < 3;
     let spare_servers = view.spare_servers();
-    let shards = shards.iter().map(|shard| {
-        let placement = &shard.core.placement;
+    let shards = shards.iter().map(|&(id, ref placement, has_proof)| {
         let replica_set = placement.active.as_ref();
-        let unserved = match shard.has_proof() {
+        let unserved = match has_proof {
             true => Some(ShardHealth::Moving),
-            false => unserved(view, shard.core.id, placement),
+            false => unserved(view, id, placement),
         };
         let served_by = replica_set.filter(|_| unserved.is_none());
         let survived = served_by.map_or(0, |it| crashes_survived(view, it).min(spare_servers));
         let exposure = served_by.and_then(|it| exposure(view, it, lacks_zones, survived));
         let served = exposure.map_or(ShardHealth::Protected, |_| ShardHealth::Unprotected);
         ShardStatus {
-            id: shard.core.id,
+            id,
             epoch: replica_set.map(|replica_set| replica_set.epoch).unwrap_or_default(),
             era: placement.era,
             leader: replica_set.map(|replica_set| replica_set.leader.worker),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use surefoot_coordinator::Record;
+use surefoot_node::StatusSource;
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::facts::Facts;
 use surefoot_node::settings::Keys;
@@ -46,7 +47,7 @@ pub enum Control {
     /// The worker stops after the first pass that leaves nobody behind, or after this long. It
     /// answers once the disk is synced and closed, with the last [`Report::left_behind`].
     Stop(Duration, oneshot::Sender<Result<Option<usize>>>),
-    Status(oneshot::Sender<Status>),
+    Status(oneshot::Sender<StatusSource>),
     MaySeeStall(oneshot::Sender<bool>),
     LedShards(oneshot::Sender<Vec<ShardId>>),
     Report(oneshot::Sender<Report>),
@@ -57,7 +58,7 @@ pub enum Control {
 pub struct Handle {
     controls: Sender<Control>,
     requests: SyncSender<Asked>,
-    status: Arc<Question<Status>>,
+    status: Arc<Question<StatusSource>>,
     report: Arc<Question<Report>>,
     /// See [`surefoot_node::outbox::Outbox::needs_store_review`].
     pub needs_store_review: Arc<Notify>,
@@ -107,7 +108,8 @@ impl Handle {
     }
 
     pub async fn status(&self) -> Option<Status> {
-        timeout(REPORT_WITHIN, self.status.ask(|| self.query(Control::Status))).await.ok()?
+        let source = timeout(REPORT_WITHIN, self.status.ask(|| self.query(Control::Status)));
+        Some(source.await.ok()??.status())
     }
 
     /// See [`surefoot_node::Worker::may_see_stall`].
