@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::owners::Owners;
 use crate::wait;
 
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
@@ -39,6 +40,8 @@ pub enum Up {
     Heartbeat,
     /// A fast heartbeat, from a machine that is about to be destroyed.
     Pulse,
+    /// For every machine.
+    Owners(Owners),
     Arrive {
         entry: Entry,
         limit: Duration,
@@ -52,6 +55,7 @@ pub enum Down {
     Heartbeat { now: Duration },
     Release { now: Duration, entries: BTreeMap<usize, Entry> },
     Destroyed { machine: usize, at: Duration },
+    Owners(Owners),
     Refused(String),
 }
 
@@ -70,6 +74,7 @@ struct Shared {
     /// When the hub started, by each heartbeat. The earliest had the shortest trip.
     origins: Mutex<VecDeque<Instant>>,
     destroyed: Mutex<BTreeMap<usize, Duration>>,
+    owners: Mutex<Vec<Owners>>,
 }
 
 impl Barrier {
@@ -86,6 +91,7 @@ impl Barrier {
             pulsing: AtomicBool::new(false),
             origins: Mutex::default(),
             destroyed: Mutex::default(),
+            owners: Mutex::default(),
         });
         let (answer, answers) = crossbeam_channel::unbounded();
         let (listener, beater) = (shared.clone(), shared.clone());
@@ -132,6 +138,16 @@ impl Barrier {
         at.map(|at| self.shared.instant(at))
     }
 
+    /// Passes `news` on to every machine.
+    pub fn tell_owners(&self, news: Owners) -> Result<()> {
+        send(&lock(&self.shared.stream), &Up::Owners(news))
+    }
+
+    /// What has been passed on since the last call or step, in order.
+    pub fn take_owners(&self) -> Vec<Owners> {
+        std::mem::take(&mut lock(&self.shared.owners))
+    }
+
     fn meet<T: Serialize + DeserializeOwned>(
         &mut self,
         limit: Duration,
@@ -156,7 +172,7 @@ impl Barrier {
                 entries
             }
             Down::Refused(why) => bail!("the first machine refuses this one: {why}"),
-            Down::Heartbeat { .. } | Down::Destroyed { .. } => bail!("the hub is out of step"),
+            _ => bail!("the hub is out of step"),
         };
         let failed = entries.values().filter(|entry| entry.is_err()).count();
         let read = |(machine, entry): (usize, Entry)| match entry {
@@ -184,7 +200,11 @@ impl Shared {
             match message {
                 Down::Heartbeat { .. } => {}
                 Down::Destroyed { machine, at } => drop(lock(&self.destroyed).insert(machine, at)),
-                answer => drop(answers.send(answer)),
+                Down::Owners(news) => lock(&self.owners).push(news),
+                answer => {
+                    lock(&self.owners).clear();
+                    drop(answers.send(answer));
+                }
             }
         }
     }

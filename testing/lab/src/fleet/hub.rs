@@ -152,6 +152,7 @@ impl State {
             _ if !is_expected => {}
             Event::Left => self.give_up(machine, "has left"),
             Event::Said(Up::Pulse) => drop(self.last_pulse.insert(machine, Instant::now())),
+            Event::Said(Up::Owners(news)) => self.tell_all(|_| Down::Owners(news.clone())),
             Event::Said(message) => {
                 self.last_pulse.remove(&machine);
                 if let Up::Arrive { entry, limit, for_all } = message {

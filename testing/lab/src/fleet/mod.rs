@@ -8,6 +8,7 @@ mod etcd;
 mod hub;
 mod lateness;
 mod machine;
+mod owners;
 mod perform;
 mod plan;
 mod players;

@@ -18,7 +18,7 @@ use super::report::{RunReport, Share};
 use super::server::{self, ServerPart};
 use super::skeleton::{self, Outcome, Skeleton, Traffic};
 use super::stage::Stage;
-use super::strikes::{self, Strikes, Targets};
+use super::strikes::{self, Targets};
 use super::{etcd, store, watch};
 use crate::rig::{self, Process};
 use crate::wait;
@@ -121,26 +121,25 @@ impl Stage<'_> {
             let place = self.place_among(&self.roles.generators);
             let players =
                 place.map(|place| PlayersPart::prepare::<G>(self, place, secrets, targets));
-            let ready = (players.transpose()?, self.admin(secrets, targets)?);
+            let ready = (players.transpose()?, self.admins_in_turn(secrets, targets)?);
             wait::until_instant(Instant::now() + delay())?;
             server.iter_mut().try_for_each(|server| server.prepare(targets))?;
             Ok(ready)
         };
-        let (players, admin) = self.step(barrier, "preparing to play", limit, prepare())?;
+        let (players, admins) = self.step(barrier, "preparing to play", limit, prepare())?;
         let start = barrier.released_at() + LEAD;
         eprintln!("play begins at {:.1} s since 1970", (wait::unix_time() + LEAD).as_secs_f64());
         let (share, watched) = std::thread::scope(|scope| {
-            let (barrier, admin) = (&*barrier, &admin);
-            let strikes = move || Strikes::new(self.run, barrier, start);
+            let (barrier, admins) = (&*barrier, &admins);
             let timed = (start + scenario.measure_from(), start + scenario.duration());
             let cpu = scope.spawn(move || CpuUse::between(timed.0, timed.1));
-            let watch = move || watch::play(self, admin, start, targets, strikes());
+            let watch = move || watch::play(self, admins, start, targets, barrier);
             let watcher = self.is_first().then(|| scope.spawn(watch));
             let secrets = &*secrets;
             let stored =
                 store.as_mut().map(|it| scope.spawn(move || store::play(self, it, secrets, start)));
             let served = server.as_mut().map(|it| it.play(start, targets, barrier)).transpose();
-            let played = players.map(|it| it.play(start, targets, strikes())).transpose();
+            let played = players.map(|it| it.play(start, targets, barrier)).transpose();
             let share = stored
                 .map(joined)
                 .transpose()

@@ -33,9 +33,24 @@ impl Stage<'_> {
 
     /// A client that prefers servers which no fault will hit. Each machine begins at another.
     pub fn admin(&self, secrets: &Secrets, targets: &Targets) -> Result<AdminClient> {
+        self.admin_from(self.options.index, secrets, targets)
+    }
+
+    /// On the first machine, such a client for each server to begin at. The others need none.
+    pub fn admins_in_turn(&self, secrets: &Secrets, targets: &Targets) -> Result<Vec<AdminClient>> {
+        let places = (0..self.roles.servers.len()).filter(|_| self.is_first());
+        places.map(|first| self.admin_from(first, secrets, targets)).collect()
+    }
+
+    fn admin_from(
+        &self,
+        first: usize,
+        secrets: &Secrets,
+        targets: &Targets,
+    ) -> Result<AdminClient> {
         let mut servers: Vec<_> =
             self.roles.server_ids().zip(self.addresses_of(&self.roles.servers)).collect();
-        servers.rotate_left(self.options.index % self.roles.servers.len());
+        servers.rotate_left(first % self.roles.servers.len());
         servers.sort_by_key(|(id, _)| targets.iter().filter(|hit| hit.contains(id)).count());
         let port = self.run.config.admin.bind.port();
         let servers: Vec<_> = servers.iter().map(|(_, ip)| SocketAddr::new(*ip, port)).collect();

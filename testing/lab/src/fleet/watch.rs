@@ -8,6 +8,8 @@ use surefoot_load::scenario::{Action, Fault};
 use surefoot_server::AdminClient;
 use surefoot_server::api::ClusterStatus;
 
+use super::barrier::Barrier;
+use super::owners::Owners;
 use super::stage::Stage;
 use super::strikes::{Strikes, Targets};
 use crate::findings::Second;
@@ -42,20 +44,27 @@ pub fn until_founded(stage: &Stage, admin: &AdminClient) -> Result<ClusterStatus
 /// Returns when the scenario's time is up, and no fault's verdict needs more watching.
 pub fn play(
     stage: &Stage,
-    admin: &AdminClient,
+    admins: &[AdminClient],
     start: Instant,
     targets: &Targets,
-    mut strikes: Strikes,
+    barrier: &Barrier,
 ) -> Result<Watched> {
     let scenario = &stage.run.scenario;
     let mut stopwatches = Stopwatches::new(scenario.faults.len());
     let (mut seconds, mut struck) = (Vec::<Second>::new(), Vec::new());
+    let (mut strikes, mut owners) = (Strikes::new(stage.run, barrier, start), Owners::default());
+    let mut turn = 0;
     wait::until_instant(start)?;
     while start.elapsed() < scenario.duration()
         || struck.iter().any(|(it, _)| stopwatches.is_open(*it))
     {
         wait::go_on()?;
-        let status = admin.status().ok();
+        // One server's view times a fault's repair. At other times, each bears a share of the asking.
+        turn += usize::from(!struck.iter().any(|(it, _)| stopwatches.is_open(*it)));
+        let status = admins[turn % admins.len()].status().ok();
+        if let Some(news) = status.as_ref().and_then(|it| owners.learn(&it.servers, &it.shards)) {
+            barrier.tell_owners(news)?;
+        }
         while let Some((index, at)) = strikes.poll() {
             let (fault, ids) = (&scenario.faults[index], targets[index].iter().map(|id| id.0));
             let (at_s, ids) = (at.as_secs_f64(), Vec::from_iter(ids));
