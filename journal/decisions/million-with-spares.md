@@ -1,0 +1,11 @@
+# The million, with servers to spare
+
+## The questions
+
+Since [the last fleet](fleet-with-spares.md), generators are cheaper and no longer collapse, admission and placement have new rules, and [less grows with the fleet](dear-datagrams.md#what-grows-with-the-fleet). Each was shown on one machine, which has no bad hosts.
+
+1. With 26 servers, how far are 200,000 players from the floor now? Does moving players gain anything? That takes 64 machines.
+2. Do 100 servers, etcd and PostgreSQL admit a million and keep them on time through a machine's loss? Has the floor the period of 2 s too? That takes 228.
+3. Do 200,000 stay on time through real relays? Does a million on twenty servers degrade without collapse? Each takes 140 of the same machines.
+
+All are in `plans/million.toml`.
