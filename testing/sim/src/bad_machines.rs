@@ -11,6 +11,7 @@ use surefoot_wire::ShardId;
 
 use crate::cast;
 use crate::fault::{Act, Script};
+use crate::noisy_fleet::NoisyFleet;
 use crate::plan::{Fixed, Plan, Story};
 use crate::resources::Costs;
 use crate::rng::Rng;
@@ -68,6 +69,9 @@ impl Flaw {
 
 impl BadMachines {
     pub fn plan(fixed: &Fixed, rng: &mut Rng) -> Plan {
+        if let Some(noise) = fixed.noisy.noise {
+            return NoisyFleet::plan(fixed, noise, rng);
+        }
         let servers = fixed.servers.unwrap_or(rng.one_of([4, 6, 6, 9, 12]));
         let (story, turn_s) = (Some(Story::Shortage), fixed.seconds.unwrap_or(GRACE_S + 5));
         let plan = Plan::draw(&Fixed { story, servers: Some(servers), ..fixed.clone() }, rng);
@@ -119,6 +123,7 @@ impl<G: Playtest> World<G> {
 
     /// A shard has a new leader.
     pub fn judge_move_among_bad_machines(&mut self, shard: ShardId, players_began: Time) {
+        self.plan.noisy_fleet.iter_mut().for_each(NoisyFleet::note_move);
         let since_s = (self.now - players_began).as_secs();
         let Some(bad) = self.plan.bad_machines.as_mut().filter(|_| since_s >= BEGINS_S) else {
             return;
@@ -135,6 +140,7 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn judge_bad_machines(&mut self, report: &Report) {
+        self.judge_noisy_fleet(report);
         let Some(bad) = self.plan.bad_machines.clone() else { return };
         let pause_ms = report.players.pause_max_ms_outside_faults;
         self.outcome.worst_pause = Some(Duration::from_secs_f64(pause_ms / 1e3));
