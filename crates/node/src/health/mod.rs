@@ -13,4 +13,5 @@ pub mod pressure;
 mod reserve;
 mod shedding;
 pub mod store_watch;
+mod usage;
 pub mod vitals;

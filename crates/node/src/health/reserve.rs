@@ -29,6 +29,8 @@ pub(super) struct Failure {
     pub left: f64,
     /// How much of their cores those may then use.
     pub most_percent: u32,
+    /// The share of the fleet's workers that its takeover keeps busy.
+    pub disturbs: f64,
 }
 
 /// The fit workers of a failure domain, and those of them that could take a shard over.
@@ -41,6 +43,7 @@ struct Workers {
 #[derive(Clone, Copy)]
 struct Fleet {
     workers: Workers,
+    servers: usize,
     /// The loss of the domain that would be missed most.
     worst: Failure,
     /// The crash of the two largest servers at once.
@@ -59,7 +62,8 @@ pub(super) struct Reserve {
 impl Default for Reserve {
     fn default() -> Reserve {
         let (worst, two_crashes) = (crash(0.5), crash(0.5));
-        let fleet = Fleet { workers: Workers::default(), worst, two_crashes, retired: 0 };
+        let fleet =
+            Fleet { workers: Workers::default(), servers: 0, worst, two_crashes, retired: 0 };
         Reserve { whole: (fleet, Time(0)), stretch: 1.0, timer: Interval::default() }
     }
 }
@@ -88,11 +92,12 @@ impl Reserve {
     /// The loss of neighbours, that of a failure domain, and that of two servers if three followers are
     /// to survive it, as the whole fleet would meet them.
     pub fn failures(&self, settings: &Settings) -> [Failure; 3] {
-        let Fleet { worst, two_crashes, .. } = self.whole.0;
+        let Fleet { worst, two_crashes, servers, .. } = self.whole.0;
         let (crashes, last) =
             if settings.followers > 2 { (2.0, two_crashes) } else { (1.0, worst) };
         let group = f64::from(settings.neighbours.clamp(settings.followers.into(), MOST_PEERS) + 1);
-        [crash((group - crashes) / group), worst, last]
+        let disturbs = f64::from(settings.neighbours + 1) * crashes / servers.max(1) as f64;
+        [Failure { disturbs, ..crash((group - crashes) / group) }, worst, last]
     }
 
     /// How many of the whole fleet's workers each fit one stands for.
@@ -101,8 +106,16 @@ impl Reserve {
     }
 }
 
+impl Failure {
+    /// How much of the takeover's cost is kept free. All of it keeps the heirs' own players on time in that
+    /// second. Where those are few among all, T4 needs only the half that ends the takeover in time.
+    pub fn takeover_weight(&self) -> f64 {
+        (2.0 * self.disturbs).clamp(0.5, 1.0)
+    }
+}
+
 pub(super) fn crash(left: f64) -> Failure {
-    Failure { left, most_percent: AFTER_CRASH_PERCENT }
+    Failure { left, most_percent: AFTER_CRASH_PERCENT, disturbs: 1.0 }
 }
 
 impl Fleet {
@@ -117,7 +130,7 @@ impl Fleet {
         let workers = sum(&servers);
         let worst = if view.is_zoned() && !is_gaining_zones {
             let left = share_left(&Vec::from_iter(zones.into_values()), true);
-            Failure { left, most_percent: AFTER_ZONE_LOSS_PERCENT }
+            Failure { left, most_percent: AFTER_ZONE_LOSS_PERCENT, disturbs: 1.0 }
         } else {
             let mut left = share_left(&servers, view.members().count() >= 3);
             if view.is_zoned() {
@@ -129,8 +142,8 @@ impl Fleet {
             }
             crash(left)
         };
-        let two_crashes = crash(share_left_by_two(servers));
-        Fleet { workers, worst, two_crashes, retired: view.retired() }
+        let (servers, two_crashes) = (servers.len(), crash(share_left_by_two(servers)));
+        Fleet { workers, servers, worst, two_crashes, retired: view.retired() }
     }
 }
 
