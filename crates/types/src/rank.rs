@@ -45,6 +45,8 @@ impl Load {
             capacity: _,
             lateness: _,
             on_time_limit: _,
+            shard_limit: _,
+            has_shed: _,
             is_spare: _,
             busy_percent: _,
             level: _,

@@ -58,6 +58,12 @@ pub struct Load {
     /// The most sessions that it may lead, if it has been later than the other servers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub on_time_limit: Option<u32>,
+    /// In a noisy fleet, the most shards that it has proven room for.
+    #[serde(skip)]
+    pub shard_limit: Option<u16>,
+    /// Whether it has lately given shards away for its lateness, in a noisy fleet. Balance then leaves it light.
+    #[serde(skip)]
+    pub has_shed: bool,
     /// Whether it keeps players whom it makes late, because no other server has room for them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_room: bool,

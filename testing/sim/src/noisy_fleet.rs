@@ -120,7 +120,8 @@ impl Host {
         let hiccup = |half: u32| {
             let (is_due, span) = (self.rng.within(0.0..1.0) < chance, self.rng.millis(20..=60));
             // The network's tunnel runs on the machine's own cores, and is held up more often than a worker.
-            let act = if self.rng.chance(0.25) { Act::Pause(id, span) } else { Act::HoldLink(id, span) };
+            let act =
+                if self.rng.chance(0.25) { Act::Pause(id, span) } else { Act::HoldLink(id, span) };
             is_due.then_some((STEP / 2 * half, act))
         };
         (0..2).filter_map(hiccup).collect()
@@ -165,7 +166,8 @@ impl<G: Playtest> World<G> {
         let in_shard = |shard| (1..).filter(move |id| cluster.shard_of(SessionId(*id)) == shard);
         let ids = self.coordinator.shards().flat_map(|it| in_shard(it).take(PLAYERS_A_SHARD));
         let (ids, share) = (ids.map(Some), 1.0 / f64::from(self.plan.players));
-        let player = |id_start| Population { share, ids: Ids::Sequential, id_start, ..like.clone() };
+        let player =
+            |id_start| Population { share, ids: Ids::Sequential, id_start, ..like.clone() };
         self.plan.scenario.populations = ids.map(player).collect();
     }
 

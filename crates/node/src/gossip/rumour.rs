@@ -16,7 +16,7 @@ use crate::punctuality::{LateCause, LateShare, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 138;
+const MAX_TOLD_BYTES: usize = 142;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 /// Its lateness is news once that has changed by about half, and by so many steps.
@@ -229,6 +229,8 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_varint(load.capacity);
     out.put_u8(load.lateness.0);
     load.on_time_limit.inspect(|it| out.put_varint(*it));
+    out.put_varint(load.shard_limit.map_or(0, |it| it.saturating_add(1)));
+    out.put_u8(load.has_shed.into());
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
     out.put_u8(load.is_losing.into());
@@ -268,6 +270,8 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         capacity: reader.varint()?,
         lateness: LateShare(reader.u8()?),
         on_time_limit: is_limited.then(|| reader.varint()).transpose()?,
+        shard_limit: reader.varint::<u16>()?.checked_sub(1),
+        has_shed: reader.bool()?,
         level: reader.u8()?,
         calm: reader.bool()?,
         is_losing: reader.bool()?,

@@ -2,7 +2,11 @@
 //!
 //! One measure decides that: the share of its time in which it makes an input late. It needs no player,
 //! so a worker that leads nothing can show that it has recovered. It counts only beside the other
-//! servers', so a trouble that all share moves nothing. See journal/decisions/bad-machines.md.
+//! servers', so a trouble that all share moves nothing.
+//!
+//! In a quiet fleet a late worker gives up all that it must at once, since that costs the takers nothing.
+//! In a [noisy](ClusterView::is_noisy) one, both sides move by a step and then measure again.
+//! See journal/decisions/bad-machines.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,11 +32,14 @@ const MARGIN: f32 = 0.005;
 /// The margin of one without players, and of one whose lateness may be only a burst of work.
 const CLEAR_MARGIN: f32 = 0.05;
 const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
-/// In a [noisy](ClusterView::is_noisy) fleet, a worker must be late alone for this long, or held up for most of its time.
-const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(15);
+const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(4);
+/// In a noisy fleet, a step is one part in so many of the mean worker's load, or else one shard.
+const STEPS: u32 = 8;
+/// A worker that is held up for this share of the short proof leaves in one step.
 const MOSTLY: f32 = 0.55;
-/// Only one worker in so many may be limited for the first, or the takers would be late in their turn.
-const LIMITED_IN_NOISE: usize = 8;
+/// After a step down, a worker takes nothing for the first. For the second, it is given only what was its own.
+const RESTS_FOR: Duration = Duration::from_secs(20);
+const MISSES_ITS_OWN_FOR: Duration = Duration::from_secs(120);
 /// It is on time again within this share of the others.
 const RECOVERED_MARGIN: f32 = 0.001;
 /// A stall's backlog can make this many times as many inputs late as the stall itself.
@@ -68,7 +75,11 @@ pub(crate) struct OnTimeLimit {
     comfortable_at: Time,
     raised_at: Option<Time>,
     relapses: u32,
-    held_until: Time,
+    /// When the limit last fell, and for how long it is then held in a quiet fleet.
+    lowered_at: Option<Time>,
+    probation: Duration,
+    /// The shards that it leads, and when it last gained one.
+    led: (u16, Time),
     /// When it last had no players too many, or was handing some over.
     unstuck_at: Time,
     /// Whether it would lower its limit, if the others were calm.
@@ -101,12 +112,18 @@ impl OnTimeLimit {
         }
         let most = most + if load.sessions > 0 { MARGIN } else { CLEAR_MARGIN };
         let is_late_now = self.mean(1) > most;
-        let wanted = self
-            .wanted(now, most, load, view)
-            .filter(|_| is_late_now && !self.may_be_noise(now, view));
+        let is_noisy = view.is_noisy();
+        if is_noisy {
+            self.limit.take_if(|it| *it > 0 && (load.sessions <= *it || !self.is_late_alone));
+        }
+        let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now);
+        let wanted = wanted.and_then(|it| match is_noisy {
+            true => self.step_down(now, most, load, view),
+            false => Some(it),
+        });
         // A shortage may be everybody's, and only show here first. A link's room shows even less than a core's.
         let others_have_room = match wanted {
-            Some(0) if !is_short_of_network => view.is_half_calm(),
+            Some(limit) if (limit == 0 || is_noisy) && !is_short_of_network => view.is_half_calm(),
             _ => view.is_calm(),
         };
         // A machine that has been late would be so again at the next burst, if it were left nearly full.
@@ -129,14 +146,43 @@ impl OnTimeLimit {
             None => self.raise(now, (load.sessions, affordable), view),
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
+        load.shard_limit = Some(self.proven_room(now, load, view)).filter(|_| is_noisy);
+        load.has_shed = is_noisy && self.was_lowered_within(now, MISSES_ITS_OWN_FOR);
     }
 
-    fn may_be_noise(&self, now: Time, view: &ClusterView) -> bool {
-        let held_up = self.history.iter().take(FORGIVEN).map(|it| it.held_up).sum::<f32>();
-        view.is_noisy()
-            && held_up < MOSTLY * FORGIVEN as f32
-            && (self.late_since.is_none_or(|since| now - since < NOISE_ENDS_WITHIN)
-                || self.limit.is_none() && LIMITED_IN_NOISE * limited(view) >= view.alive().count())
+    /// On a shared machine, stalls and a late link grow with the load too, so a few players fewer may mend them.
+    fn step_down(&self, now: Time, most: f32, load: &Load, view: &ClusterView) -> Option<u32> {
+        let held_up = self.history.iter().take(SHORT_PROOF).map(|it| it.held_up).sum::<f32>();
+        // Every such machine has bad seconds.
+        let goes_on =
+            self.has_been_late_for(now, NOISE_ENDS_WITHIN) && self.mean(SHORT_PROOF) > most;
+        let step = (view.mean_sessions() / STEPS).max(1);
+        match () {
+            _ if held_up > MOSTLY * SHORT_PROOF as f32 => Some(0),
+            _ if !goes_on => None,
+            _ if load.shards <= 1 => Some(0),
+            _ => Some(load.sessions.saturating_sub(step)),
+        }
+    }
+
+    fn has_been_late_for(&self, now: Time, span: Duration) -> bool {
+        self.late_since.is_some_and(|since| now - since > span)
+    }
+
+    /// The most shards that it may be given: a step more, if it has been among the better half with those that it has.
+    fn proven_room(&mut self, now: Time, load: &Load, view: &ClusterView) -> u16 {
+        self.led = (load.shards, if load.shards > self.led.0 { now } else { self.led.1 });
+        let step = 1 + view.shards() / (STEPS as usize * view.fit().len().max(1)) as u16;
+        let most = view.lateness_of(1, 2).share() + RECOVERED_MARGIN;
+        match () {
+            _ if self.mean(JUDGED) > most || self.was_lowered_within(now, RESTS_FOR) => 0,
+            _ if now - self.led.1 < INTERVAL * JUDGED as u32 => load.shard_limit.unwrap_or(0),
+            _ => load.shards.saturating_add(step),
+        }
+    }
+
+    fn was_lowered_within(&self, now: Time, span: Duration) -> bool {
+        self.lowered_at.is_some_and(|at| now - at < span)
     }
 
     /// The limit that would mend its lateness, if it has over the `most` that it may have.
@@ -147,7 +193,7 @@ impl OnTimeLimit {
         if held_up > most && (self.limit.is_some() || BACKLOG_FACTOR * held_up >= all) {
             return Some(0);
         }
-        let has_lasted = self.late_since.is_some_and(|since| now - since > BURST_ENDS_WITHIN);
+        let has_lasted = self.has_been_late_for(now, BURST_ENDS_WITHIN);
         let half = load.sessions / 2;
         let can_halve = load.shards > 1 && half >= view.mean_sessions() / LEAST_PART;
         (all > most + if has_lasted { 0.0 } else { CLEAR_MARGIN }).then_some(if can_halve {
@@ -158,7 +204,10 @@ impl OnTimeLimit {
     }
 
     fn raise(&mut self, now: Time, (sessions, affordable): (u32, u32), view: &ClusterView) {
-        let Some(limit) = self.limit.filter(|_| now >= self.held_until) else { return };
+        let probation = if view.is_noisy() { RESTS_FOR } else { self.probation };
+        let Some(limit) = self.limit.filter(|_| !self.was_lowered_within(now, probation)) else {
+            return;
+        };
         let is_awaited = view.alive().any(|(peer, it)| it.lacks_room && peer != view.me());
         let proof = if limit > 0 || is_awaited { SHORT_PROOF } else { PROOF };
         // Busy time understates what a slow machine lacks, so a little to spare is no sign of recovery.
@@ -184,13 +233,14 @@ impl OnTimeLimit {
         if self.limit.map_or(2 * limited(view) >= view.alive().count(), |old| old <= limit) {
             return;
         }
-        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) || view.is_noisy() {
-            self.held_until = now + RELAPSE_PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
+        if self.raised_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN) {
+            self.probation = RELAPSE_PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
             self.relapses += 1;
         } else if self.limit.is_none() {
-            self.relapses = 0;
+            (self.probation, self.relapses) = (Duration::ZERO, 0);
         }
-        (self.limit, self.judged_from) = (Some(limit), now + SETTLES_WITHIN);
+        (self.limit, self.lowered_at) = (Some(limit), Some(now));
+        self.judged_from = now + SETTLES_WITHIN;
     }
 
     fn mean(&self, intervals: usize) -> f32 {
@@ -259,7 +309,9 @@ mod tests {
                 self.2 += INTERVAL;
                 self.0.measure(INTERVAL, late(nth));
                 self.0.review(self.2, &mut self.1, &view, false);
-                self.1.sessions = self.1.on_time_limit.unwrap_or(100).min(100);
+                // In a noisy fleet a limit ends once it is met, and the players do not come straight back.
+                let most = if view.is_noisy() { self.1.sessions } else { 100 };
+                self.1.sessions = self.1.on_time_limit.unwrap_or(most).min(most);
             }
             self.1.on_time_limit
         }
@@ -276,11 +328,30 @@ mod tests {
     #[test]
     fn among_noisy_machines_only_one_that_is_far_later_loses_its_players() {
         let late = |share| move |_| Late { held_up: share, all: share };
-        let limit = |share| Rig::new().run(250, 0.05, late(share));
-        assert_eq!([0.08, 0.15].map(limit), [None, Some(0)]);
+        let sessions = |intervals, share| {
+            let mut rig = Rig::new();
+            rig.run(intervals, 0.05, late(share));
+            rig.1.sessions
+        };
+        assert_eq!([0.08, 0.15].map(|it| sessions(600, it)), [100, 0]);
+        assert_eq!([60, 80].map(|it| sessions(it, 0.3)), [100, 88], "it waits, and gives a step");
         let mut rig = Rig::new();
-        assert_eq!([rig.run(80, 0.05, late(0.3)), rig.run(100, 0.05, |_| WELL)], [None; 2]);
-        assert_eq!([rig.run(20, 0.05, |_| STOPPED), rig.run(500, 0.05, |_| WELL)], [Some(0); 2]);
+        assert_eq!([rig.run(20, 0.05, |_| STOPPED), rig.run(180, 0.05, |_| WELL)], [Some(0); 2]);
+    }
+
+    #[test]
+    fn among_noisy_machines_only_the_better_half_takes_shards_and_a_step_at_a_time() {
+        let (mut rig, late) = (Rig::new(), |all| move |_| Late { held_up: 0.0, all });
+        let mut room = |shards, intervals, usual, share| {
+            rig.1.shards = shards;
+            rig.run(intervals, usual, late(share));
+            rig.1.shard_limit
+        };
+        assert_eq!([room(8, 60, 0.0, 0.0), room(8, 60, 0.05, 0.07)], [None, Some(0)]);
+        assert_eq!(room(8, 60, 0.05, 0.04), Some(10));
+        assert_eq!([room(10, 40, 0.05, 0.04), room(10, 20, 0.05, 0.04)], [Some(10), Some(12)]);
+        assert_eq!([room(10, 70, 0.05, 0.5), room(9, 150, 0.05, 0.0)], [Some(0); 2]);
+        assert_eq!(room(9, 60, 0.05, 0.0), Some(11));
     }
 
     #[test]
