@@ -16,7 +16,7 @@ use crate::punctuality::{LateCause, LateShare, Punctuality};
 use crate::status::{Condition, Load, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 142;
+const MAX_TOLD_BYTES: usize = 137;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 /// Its lateness is news once that has changed by about half, and by so many steps.
@@ -220,8 +220,17 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
         load.lacks_room,
         load.is_spare,
         load.on_time_limit.is_some(),
+        load.shard_limit.is_some(),
+        load.has_shed,
+        load.calm,
+        load.is_losing,
+        load.is_in_use,
+        load.outvoted,
+        load.lacks_coordinator,
     ];
-    out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
+    for flags in flags.chunks(8) {
+        out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
+    }
     out.put_u8(load.condition as u8);
     out.put_varint(load.sessions);
     out.put_varint(load.shards);
@@ -229,12 +238,8 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_varint(load.capacity);
     out.put_u8(load.lateness.0);
     load.on_time_limit.inspect(|it| out.put_varint(*it));
-    out.put_varint(load.shard_limit.map_or(0, |it| it.saturating_add(1)));
-    out.put_u8(load.has_shed.into());
+    load.shard_limit.inspect(|it| out.put_varint(*it));
     out.put_u8(load.level);
-    out.put_u8(load.calm.into());
-    out.put_u8(load.is_losing.into());
-    out.put_u8(load.is_in_use.into());
     out.put_u8(load.busy_percent);
     out.put_u8(load.store as u8);
     out.put_varint(load.unsaved);
@@ -242,16 +247,14 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     [unread, fullest, oldest_s].into_iter().for_each(|it| out.put_varint(it));
     out.put_varint(load.lease_quorum);
     out.put_varint(load.departures);
-    out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
-    out.put_u8(load.lacks_coordinator.into());
     out.put_varint(load.punctuality.late_parts);
     out.put_u8(load.punctuality.cause.map_or(0, |cause| 1 + cause as u8));
     out.put_varint(load.takeover_pause_ms);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
-    let flags = reader.u8()?;
+    let flags = u16::from_le_bytes([reader.u8()?, reader.u8()?]);
     let [
         lacks_date,
         is_drained,
@@ -261,6 +264,13 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         lacks_room,
         is_spare,
         is_limited,
+        has_shard_limit,
+        has_shed,
+        calm,
+        is_losing,
+        is_in_use,
+        outvoted,
+        lacks_coordinator,
     ] = std::array::from_fn(|bit| flags >> bit & 1 == 1);
     Ok(Load {
         condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
@@ -270,12 +280,12 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         capacity: reader.varint()?,
         lateness: LateShare(reader.u8()?),
         on_time_limit: is_limited.then(|| reader.varint()).transpose()?,
-        shard_limit: reader.varint::<u16>()?.checked_sub(1),
-        has_shed: reader.bool()?,
+        shard_limit: has_shard_limit.then(|| reader.varint()).transpose()?,
+        has_shed,
         level: reader.u8()?,
-        calm: reader.bool()?,
-        is_losing: reader.bool()?,
-        is_in_use: reader.bool()?,
+        calm,
+        is_losing,
+        is_in_use,
         busy_percent: reader.u8()?,
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         unsaved: reader.varint()?,
@@ -286,9 +296,9 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         },
         lease_quorum: reader.varint()?,
         departures: reader.varint()?,
-        outvoted: reader.bool()?,
+        outvoted,
         followers: reader.u8()?,
-        lacks_coordinator: reader.bool()?,
+        lacks_coordinator,
         punctuality: read_punctuality(reader)?,
         takeover_pause_ms: reader.varint()?,
         lacks_date,
