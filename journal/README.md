@@ -71,6 +71,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [One step for each input](decisions/one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes | Current |
 | [What the load costs](decisions/generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile | Current |
 | [Lean players](decisions/lean-players.md) | Checking a reply by its step code, making steps ahead, and a player's three forms | Current |
+| [Generators that catch up, and cost less](decisions/cheaper-generators.md) | Why a late thread stayed late, and making lean players' steps before the run | Current |
 | [75,000 on one machine](decisions/seventy-five-thousand.md) | What made bystanders late at a kill, in the generator too | Current |
 | [Planning the million](decisions/million-plan.md) | The question that only a fleet can answer, the smallest fleets, and their rehearsals | Current |
 | [What a shard costs a pass](decisions/cost-of-a-shard.md) | Why a real worker cost more than its replay, batches by shard, shared buffers, and the ceilings of what was not built | Current |
