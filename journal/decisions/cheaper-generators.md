@@ -2,7 +2,7 @@
 
 **The problem.** On [the last fleets](fleet-with-spares.md), one thread's 3,300 players twice had almost no input applied, for 10 and 43 s. Generators also took more CPU than the servers.
 
-**The collapse is reproduced and mended. The aim of half the CPU is not met:** a rehearsal takes off about 18% on the fleet's kind of processor.
+**The collapse is reproduced and mended. The aim of half the CPU is not met:** a rehearsal takes off 15% on the fleet's kind of processor.
 
 ## The collapse
 

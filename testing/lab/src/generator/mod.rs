@@ -100,7 +100,7 @@ impl Generators {
         let (setup, status) = (plan.setup()?, Arc::new(node_status(plan.status)));
         let game = plan.load_game::<G>()?;
         let couriers = Couriers::start::<G>(plan.admin.clone());
-        let (go, signal) = bounded(plan.cores.len());
+        let ((go, signal), (ready, readiness)) = (bounded(plan.cores.len()), unbounded());
         let (start, go) = (Instant::now(), Some(go));
         let (herd, sources) = sources::start(plan, &*game)?;
         let ledger = (!plan.audiences.is_empty()).then(|| Arc::new(Ledger::new(herd)));
@@ -119,7 +119,6 @@ impl Generators {
             couriers,
             status,
         };
-        let (ready, readiness) = unbounded();
         let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
             let setup = Setup { part: plan.part_of_thread(index), ..setup.clone() };
@@ -131,8 +130,7 @@ impl Generators {
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
-            let (lean, trace_one_in) = (plan.play.lean, plan.trace_one_in);
-            let rehearses = plan.play.rehearse;
+            let (lean, rehearses, one_in) = (plan.play.lean, plan.play.rehearse, plan.trace_one_in);
             let read_backs = READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
@@ -144,7 +142,7 @@ impl Generators {
                     crowd.limit_read_backs(read_backs);
                     crowd.allow_lean(lean);
                     crowd.put_dear_turns_last();
-                    trace_one_in.into_iter().for_each(|one_in| crowd.trace(one_in));
+                    one_in.into_iter().for_each(|one_in| crowd.trace(one_in));
                     if replay == Replay::Predicted {
                         crowd.reuse_predictions();
                     }
@@ -154,12 +152,10 @@ impl Generators {
                     if has_backend {
                         crowd.audit().expect_foreign_commands();
                     }
-                    if rehearses {
-                        crowd.rehearse(|| has_time(start_at) && !wait::interrupted());
-                    }
+                    crowd.rehearse(|| rehearses && has_time(start_at) && !wait::interrupted());
                     touch_memory(crowd.users() as usize * BYTES_PER_USER, start_at);
                     let transport = connect(Lane { index, count, users: crowd.users() })?;
-                    trace_one_in.map_or(Ok(()), |_| transport.report_arrivals())?;
+                    one_in.map_or(Ok(()), |_| transport.report_arrivals())?;
                     Ok(Generator { crowd, transport, news, own_news, admin_calls })
                 });
                 let generator = seated.map_err(|error| ready.send(error)).ok()?;
