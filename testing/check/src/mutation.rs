@@ -18,7 +18,7 @@ pub fn forge<G: Playtest>(lines: &mut Vec<Line>, promise: Promise) -> Option<Ses
     let ours = |entry| Line { entry, session: Some(session) };
     let mut last = state(&lines[third])?.clone();
     match promise {
-        Promise::W1 | Promise::W2 | Promise::W3 => return None,
+        Promise::W1 | Promise::W2 | Promise::W3 | Promise::C1 => return None,
         Promise::S1 => {
             let State { tick, fillers, state, .. } = state(&lines[first])?.clone();
             let (saved, at_us) = (Some(Saved { tick, fillers, state }), last.received_us);

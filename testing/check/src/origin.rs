@@ -182,7 +182,7 @@ impl<G: Playtest> Chain<G> {
         let fills_to_goal = |from: Tick, mut state: G::State| {
             (from.0..=end.0).map(Tick).any(|at| {
                 let is_reached = is_goal(at, &state);
-                make_step(game, &mut state, due(at + 1), [], None);
+                make_step((game, self.history.heard()), &mut state, due(at + 1), [], None);
                 is_reached
             })
         };
@@ -202,7 +202,7 @@ impl<G: Playtest> Chain<G> {
                 if at > start && other.is_some() && branches.next().is_some() {
                     paths.push_back((at, played, !rival));
                 }
-                make_step(game, &mut played, due(at + 1), [], Some(input));
+                make_step((game, self.history.heard()), &mut played, due(at + 1), [], Some(input));
             }
         }
         false
@@ -232,7 +232,13 @@ impl<G: Playtest> Chain<G> {
             world_updates::stamped(game, (Tick(start), &state), (first.tick, &first.state));
         for at in (start..first.tick.0).map(Tick) {
             let commands = self.commands_in(at..at + 1).iter().map(|it| &it.1);
-            make_step(game, &mut state, commands, world_updates::at(&updates, at + 1), None);
+            make_step(
+                (game, self.history.heard()),
+                &mut state,
+                commands,
+                world_updates::at(&updates, at + 1),
+                None,
+            );
         }
         match game.surroundings() {
             // Nobody has seen what a deposed leader told its copy of the world.

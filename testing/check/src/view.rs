@@ -17,6 +17,8 @@ pub(crate) struct View {
     pub started_at: Option<Time>,
     pub adopted: Option<Tick>,
     predicted: Tick,
+    /// The tick of its newest input when it last adopted a state with a mark of contact.
+    pub wary_until: Tick,
     /// The newest era that the client has announced to its game.
     pub told_of: Era,
 }

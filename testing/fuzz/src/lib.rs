@@ -3,6 +3,7 @@
 //! A fuzzer cannot guess a tag or a checksum, so each target also encrypts what it has made up. Most
 //! read their bytes as a script of moves, played against the real code with a clock moved by hand.
 
+mod bodies;
 mod client;
 #[path = "../../../crates/node/tests/behaviour/cluster/mod.rs"]
 mod cluster;
@@ -17,6 +18,7 @@ mod targets;
 mod view_rig;
 mod views;
 
+pub use bodies::bodies;
 pub use client::client;
 pub use compact::compact;
 pub use formats::{journal, token};
@@ -30,7 +32,8 @@ pub use views::views;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its fuzzer and of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 12] = [
+    ("bodies", bodies),
     ("client", client),
     ("compact", compact),
     ("journal", journal),

@@ -4,11 +4,12 @@ use std::any::Any;
 use std::hash::Hasher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Mutex, Once};
+use std::sync::{LazyLock, Mutex, Once};
 
 use surefoot_game::{Loaded, PLANTED_PANIC, Playtest, Time};
 use surefoot_node::map::ServerId;
 
+use crate::contact::Doorway;
 use crate::plan::{Fixed, Plan};
 use crate::rng::Rng;
 use crate::world::{WORLD_SEED, World};
@@ -44,23 +45,36 @@ impl<G: Playtest> Simulator<G> {
         if plan.story == Story::Facts {
             return crate::keepers::run(outcome);
         }
-        let mut world = World::new(self.game.clone(), plan, rng, outcome);
-        let ran = catch_unwind(AssertUnwindSafe(|| {
-            world.found();
-            world.run();
-        }));
-        if let Err(panic) = ran {
-            world.breach("an assertion", text_of(&*panic));
+        match plan.scene {
+            Some(_) => run_with_contact(plan, rng, outcome),
+            None => run_world(World::new(self.game.clone(), plan, rng, outcome)),
         }
-        (0..world.servers.len() as u16).for_each(|id| drop(world.end_process(ServerId(id))));
-        let (fingerprint, lasted) = (world.fingerprint.finish(), world.now - Time(0));
-        Outcome { fingerprint, lasted, ..world.outcome }
     }
 
     /// Runs seeds in order on every core, and begins no more once `most_failures` have failed.
     pub fn sweep(&self, seeds: Range<u64>, most_failures: usize) -> Summary {
         sweep(seeds, most_failures, |seed| self.run(seed))
     }
+}
+
+fn run_world<G: Playtest>(mut world: World<G>) -> Outcome {
+    let ran = catch_unwind(AssertUnwindSafe(|| {
+        world.found();
+        world.run();
+    }));
+    if let Err(panic) = ran {
+        world.breach("an assertion", text_of(&*panic));
+    }
+    (0..world.servers.len() as u16).for_each(|id| drop(world.end_process(ServerId(id))));
+    let (fingerprint, lasted) = (world.fingerprint.finish(), world.now - Time(0));
+    Outcome { fingerprint, lasted, ..world.outcome }
+}
+
+/// It is not generic, so that the engine is compiled for that game only once.
+#[inline(never)]
+fn run_with_contact(plan: Plan, rng: Rng, outcome: Outcome) -> Outcome {
+    static GAME: LazyLock<Loaded<Doorway>> = LazyLock::new(|| Loaded::new(WORLD_SEED));
+    run_world(World::new(GAME.clone(), plan, rng, outcome))
 }
 
 /// Runs one seed of the story `facts`, which is the same for every game.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use skyreach::Skyreach;
-use surefoot_sim::{Fault, Fixed, Simulator, StoreFault, Story};
+use surefoot_sim::{Fault, Fixed, Scene, Simulator, StoreFault, Story};
 
 fn check(fixed: Fixed, seeds: Range<u64>) {
     let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
@@ -46,6 +46,17 @@ fn a_crowd_is_shown_as_saved_in_full_and_within_its_budget() {
     check(fixed.clone(), 0..200);
     let [first, again] = [(); 2].map(|()| Simulator::<Skyreach>::new(fixed.clone()).run(0));
     assert!(first.sightings_checked > 0 && first.fingerprint == again.fingerprint);
+}
+
+#[test]
+fn players_who_touch_keep_every_promise_and_pass_no_wall() {
+    for (scene, seeds) in [(Scene::Yard, 0..120), (Scene::Wall, 0..30)] {
+        let fixed = Fixed { contact: Some(scene), ..Fixed::default() };
+        let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
+        summary.failures.values().for_each(|failure| panic!("{failure}"));
+        assert!(summary.contact.bodies_checked > 1_000, "{summary}");
+        assert!(scene == Scene::Yard || summary.contact.charges.iter().all(|it| *it > 50));
+    }
 }
 
 #[test]

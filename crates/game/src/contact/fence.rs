@@ -56,6 +56,9 @@ fn side_facing(Flat(x, z): Flat) -> usize {
 }
 
 impl Fence {
+    /// It leaves no room at all.
+    pub const SHUT: Fence = Fence { sides: [FenceSide::OPEN; 8], furthest_mm: 0 };
+
     /// Keeps the player from all `candidates` but those in the first slots, and from any that lie further off.
     pub(super) fn around(
         contact: &Contact,

@@ -139,12 +139,18 @@ impl Offers {
         }
     }
 
-    /// The bodies that the step which gave `state` has seen.
-    pub fn seen_by<G: Game>(&self, game: &G, state: &G::State) -> Near<'_> {
-        let Some((contact, next, touch)) = read(game, state) else { return Near::nobody() };
+    /// The offer that the step which gave `state` has seen, and the latest that was valid for it.
+    pub fn used_for<G: Game>(&self, game: &G, state: &G::State) -> [Option<&DatedOffer>; 2] {
+        let Some((_, next, touch)) = read(game, state) else { return [None; 2] };
         let time = WorldTime(next.0.wrapping_sub(1));
-        let seen = self.get(touch.seen).filter(|it| it.is_valid_at(time));
-        Near::seeing(contact, time, seen.map(|it| &it.offer))
+        [self.get(touch.seen).filter(|it| it.is_valid_at(time)), self.latest_at(time)]
+    }
+
+    /// The bodies that it has seen.
+    pub fn seen_by<G: Game>(&self, game: &G, state: &G::State) -> Near<'_> {
+        let Some((contact, next, _)) = read(game, state) else { return Near::nobody() };
+        let [seen, _] = self.used_for(game, state);
+        Near::seeing(contact, WorldTime(next.0.wrapping_sub(1)), seen.map(|it| &it.offer))
     }
 
     /// Makes a step of any game. This is how the engine calls [`Game::step`] and [`Game::step_among`].
@@ -173,9 +179,13 @@ impl Offers {
             None => near,
         };
         game.step_among(state, input, &near);
-        // By the date alone, so that whoever lacks a forced offer still counts its mark.
-        let is_valid = date > WorldTime(0) && date + OFFER_LIFE_TICKS >= time;
-        let is_as_named = name == if is_valid { OfferName::of(date) } else { OfferName::NONE };
+        let is_as_named = match seen {
+            Some(seen) => name == OfferName::of(seen.date),
+            // An owner drops offers while a player rests, and its client may still hold one that is valid.
+            None => {
+                name == OfferName::NONE && (date == WorldTime(0) || date + OFFER_LIFE_TICKS < time)
+            }
+        };
         let marks = touch.marks.wrapping_add((near.is_marked() || !is_as_named).into());
         contact.set_touch(bytes_of_mut(state), Touch { seen: date, marks });
     }

@@ -98,6 +98,8 @@ pub struct ToldStep {
     pub is_filler: bool,
     /// The states before and after it, if the leader wrote to the player's surroundings.
     pub states: Option<[Vec<u8>; 2]>,
+    /// The offer of bodies that it saw, and the latest.
+    pub offers: Vec<surefoot_game::DatedOffer>,
 }
 
 impl PlayerAddress {

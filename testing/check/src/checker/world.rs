@@ -21,6 +21,9 @@ impl<G: Playtest> Checker<G> {
         if step.is_filler {
             self.chain.history.told_fillers.insert(step.tick);
         }
+        if audit.game.contact().is_some() {
+            self.offers_told(step.tick, &step.offers);
+        }
         let Some(states) = &step.states else { return };
         let [before, after] = states.each_ref().map(|it| pod_read_unaligned(it));
         let briefing = Briefing { tick: step.tick, before, after };

@@ -50,7 +50,13 @@ fn alternate(is_told: bool, then: fn(&mut Rig)) -> (u64, u64) {
         } else {
             rig.fill(1);
             let tick = rig.owner.account.tick;
-            let step = ToldStep { session: SESSION, tick, is_filler: is_told, states: None };
+            let step = ToldStep {
+                session: SESSION,
+                tick,
+                is_filler: is_told,
+                states: None,
+                offers: Vec::new(),
+            };
             rig.checker.step_told(&rig.audit, rig.now, &step);
         }
     }

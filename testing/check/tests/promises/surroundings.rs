@@ -51,7 +51,13 @@ fn judge_told(
             game.step(&mut state, &input);
             if put.is_some() && updates.iter().any(|(at, _)| *at == nth) {
                 let states = Some([before, bytes_of(&state).into()]);
-                let step = ToldStep { session: SESSION, tick, is_filler: false, states };
+                let step = ToldStep {
+                    session: SESSION,
+                    tick,
+                    is_filler: false,
+                    states,
+                    offers: Vec::new(),
+                };
                 checker.step_told(&audit, now, &step);
             }
         }
@@ -137,7 +143,11 @@ fn judge_unseen_era(spoil: fn(&mut State)) -> Findings {
     let rest = game.filler(&state);
     game.step(&mut state, &rest);
     let states = Some([before, bytes_of(&state).into()]);
-    checker.step_told(&audit, now, &ToldStep { session: SESSION, tick, is_filler: true, states });
+    checker.step_told(
+        &audit,
+        now,
+        &ToldStep { session: SESSION, tick, is_filler: true, states, offers: Vec::new() },
+    );
     (0..50).for_each(|_| game.step(&mut state, &rest));
     spoil(&mut state);
     let player = Player {

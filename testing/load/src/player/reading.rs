@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use surefoot_game::{Playtest, Presence, SessionId, Tick, Time};
+use surefoot_game::{OfferedBody, Playtest, Presence, SessionId, Tick, Time};
 use surefoot_node::admin::{Player, Request};
 use surefoot_node::commands::CommandLog;
 use surefoot_node::outbox::{CommandList, ToldStep};
@@ -88,6 +88,11 @@ impl<G: Playtest> VirtualUser<G> {
     pub fn judge_rewound(&mut self, shown: &Presence, stage: &mut Stage<G>) -> bool {
         let session = self.sessions.iter_mut().find(|session| session.id == shown.session);
         session.is_some_and(|it| it.checker.rewind_shown(&mut stage.audit, shown))
+    }
+
+    pub fn judge_offered(&mut self, body: &OfferedBody, stage: &mut Stage<G>) -> bool {
+        let session = self.sessions.iter_mut().find(|session| session.id == body.session);
+        session.is_some_and(|it| it.checker.body_offered(&mut stage.audit, body))
     }
 
     pub fn judge_read(

@@ -111,6 +111,9 @@ impl<G: Playtest> Device<G> {
         if let Some((tick, _)) = client.predicted() {
             session.checker.predicted(&mut stage.audit, id, tick);
         }
+        if stage.game.contact().is_some() && !adopted {
+            session.checker.offers_held(&mut stage.audit, client.offers());
+        }
         if let Some(page) = session.page.as_ref().filter(|_| adopted) {
             page.note_saved(now, &*stage.game, (id, &*client), was_corrected);
         }

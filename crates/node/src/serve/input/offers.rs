@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, MAX_BODIES, OFFER_LIFE_TICKS, Offer, WorldTime};
+use surefoot_game::{Fence, Game, MAX_BODIES, OFFER_LIFE_TICKS, Offer, OfferedBody, WorldTime};
 use surefoot_wire::{Slot, offer};
 
 use crate::counters::Count;
+use crate::incident::Call;
 use crate::serve::serving::Serving;
 use crate::state::entry::Entry;
 use crate::state::offers::{MOST_HELD, OfferChange};
@@ -44,13 +45,53 @@ fn log<G: Game>(serving: &mut Serving<G>, offer: Offer) -> Option<(Slot, WorldTi
         // It has been overtaken, or comes from a view server that was paused.
         || last.is_some_and(|it| offer.own.time < it.offer.own.time)
         || offer.own.time + OFFER_LIFE_TICKS < world.time(bytes_of(&session.state));
-    if is_useless || offer.bodies.len() > MAX_BODIES || session.offers.all().len() >= MOST_HELD {
+    if is_useless || offer.bodies.len() > MAX_BODIES {
         return None;
     }
+    Some((slot, record(serving, slot, offer, earliest)?))
+}
+
+/// Returns the offer's date.
+fn record<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    offer: Offer,
+    earliest: WorldTime,
+) -> Option<WorldTime> {
+    let session = Some(serving.session(slot)).filter(|it| it.offers.all().len() < MOST_HELD)?;
     let (dated, mut bytes) = (session.offers.date(offer, earliest), Vec::with_capacity(256));
     offer::write_dated(&mut bytes, session.id, &dated);
     serving.replica.record(&Entry::Offers(slot, OfferChange::Add(&bytes)));
-    Some((slot, dated.date))
+    Some(dated.date)
+}
+
+/// Whether a session that rests had an offer at its last step.
+pub(in crate::serve) fn has_left_in_company<G: Game>(serving: &Serving<G>, slot: Slot) -> bool {
+    let (game, state) = (&serving.cx.env.game, bytes_of(&serving.session(slot).state));
+    game.contact().zip(game.surroundings()).is_some_and(|(contact, world)| {
+        let seen = contact.touch(state).seen();
+        seen > WorldTime(0) && seen + OFFER_LIFE_TICKS >= world.time(state)
+    })
+}
+
+/// Holds such a player in place as it logs in, until a view server has found it. With its head start it
+/// could otherwise run through a guard whom it stands beside.
+pub(in crate::serve) fn fence_in<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let (env, session) = (&serving.cx.env, serving.session(slot));
+    let (game, state) = (&*env.game, &session.state);
+    let place = || game.body(state).map(|body| (game.position(state), body));
+    // If the game's code fails here, the view feed's call will, and quarantine the player.
+    let place = env.guard.run(session.id, Call::Position, place).ok().flatten();
+    if let Some(((position_mm, body), world)) = place.zip(game.surroundings()) {
+        let time = world.time(bytes_of(state));
+        let own = OfferedBody { session: session.id, time, position_mm, body };
+        record(
+            serving,
+            slot,
+            Offer { own, bodies: Vec::new(), fence: Some(Fence::SHUT) },
+            time + 1,
+        );
+    }
 }
 
 /// Repeats the session's newest offer, if that is due. A new leader cannot tell whether it was ever sent.

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::counters::Count;
 use crate::health::admission::{Applicant, Verdict};
 use crate::serve::input::filler_steps::record_fillers;
+use crate::serve::input::offers;
 use crate::serve::input::reply::reply;
 use crate::serve::input::{awaiting_lease, path};
 use crate::serve::migration;
@@ -227,8 +228,12 @@ pub(in crate::serve) fn finish_login<G: Game>(
         return login.defer(serving.cx, serving.out);
     }
     let is_predicting = was_active && login.resumes.is_some();
+    let needs_fence = !was_active && offers::has_left_in_company(serving, slot);
     if !is_predicting && show_the_world(serving, slot).is_break() {
         return refuse_when_committed(serving, login, Refusal::Quarantined);
+    }
+    if needs_fence {
+        offers::fence_in(serving, slot);
     }
     // After an accepted loss, or in a world that was wiped, there may be a client of whose login nothing is known.
     if login.resumes.is_none() {

@@ -1,0 +1,170 @@
+//! The offers of bodies that a replay goes by, and what can be known of the ones that no client heard.
+//!
+//! A step that is not marked depends only on the offer that its input names, which an honest client holds.
+//! A marked one also depends on the owner's latest offer. That may have been lost on the way, and an older one in
+//! its place may block where the owner's did not. So the replay of marked steps has several guesses to try.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{
+    DatedOffer, Game, Knowledge, OFFER_LIFE_TICKS, Offers, Tick, WorldTime, WorldUpdate,
+};
+
+use crate::search::{Options, Path, Step, find_path};
+
+/// The most guesses at when an offer that nobody heard became due.
+const MOST_CUTS: usize = 64;
+
+/// What one step knows of other players. It is cheap to clone.
+#[derive(Clone, Default)]
+pub(crate) struct Bodies {
+    offers: Option<Arc<Offers>>,
+    /// Otherwise only the named offer counts.
+    pub is_full: bool,
+}
+
+/// For each tick, the offers that leaders say its step went by. A deposed leader's are among them.
+pub(crate) type Told = BTreeMap<Tick, Vec<Bodies>>;
+
+static NO_OFFERS: Offers = Offers::NONE;
+
+impl Bodies {
+    pub fn full(offers: impl IntoIterator<Item = DatedOffer>) -> Bodies {
+        let mut bodies = Bodies { offers: None, is_full: true };
+        offers.into_iter().for_each(|it| bodies.insert(it));
+        bodies
+    }
+
+    #[inline(always)]
+    pub fn offers(&self) -> &Offers {
+        self.offers.as_deref().unwrap_or(&NO_OFFERS)
+    }
+
+    pub fn insert(&mut self, offer: DatedOffer) {
+        Arc::make_mut(self.offers.get_or_insert_default()).insert(offer);
+    }
+
+    #[inline(always)]
+    pub fn step<G: Game>(&self, game: &G, state: &mut G::State, input: &G::Input) {
+        let by = if self.is_full { Knowledge::Full } else { Knowledge::Named };
+        self.offers().step(game, state, input, by);
+    }
+
+    /// All that the owner held from the date `seen` up to its `latest`, if none is missing.
+    pub fn chain_back(&self, latest: &DatedOffer, seen: WorldTime) -> Option<Bodies> {
+        let mut chain = vec![latest.clone()];
+        while let Some(last) = chain.last().filter(|it| it.follows >= seen.max(WorldTime(1))) {
+            chain.push(self.offers().get(last.follows)?.clone());
+        }
+        Some(Bodies::full(chain))
+    }
+
+    /// Without those that are long void beside the newest.
+    pub fn recent(&self) -> Bodies {
+        let (all, mut recent) = (self.offers().all(), Bodies::default());
+        let is_recent = |it: &&DatedOffer| {
+            all.last().is_some_and(|last| it.date + 3 * OFFER_LIFE_TICKS > last.date)
+        };
+        all.iter().filter(is_recent).for_each(|it| recent.insert(it.clone()));
+        recent
+    }
+
+    /// The owner's latest offer for the step that ends at `time`, if the next one shows that none is missing.
+    pub fn surely_latest(&self, time: WorldTime) -> Option<&DatedOffer> {
+        let (latest, next) = (self.offers().latest_at(time)?, self.next_after(time)?);
+        (next.follows == latest.date).then_some(latest)
+    }
+
+    /// Whether the next offer shows that one was due by `time` which is missing.
+    fn surely_lacks_latest(&self, time: WorldTime) -> bool {
+        let latest = self.offers().latest_at(time).map(|it| it.date);
+        self.next_after(time)
+            .is_some_and(|next| next.follows <= time && Some(next.follows) > latest)
+    }
+
+    fn next_after(&self, time: WorldTime) -> Option<&DatedOffer> {
+        let all = self.offers().all();
+        all.get(all.partition_point(|it| it.date <= time))
+    }
+
+    /// Whether nothing is missing that the steps from `from` to `to` may have gone by.
+    pub fn are_complete<G: Game>(&self, game: &G, from: &G::State, to: &G::State) -> bool {
+        let Some((contact, world)) = game.contact().zip(game.surroundings()) else { return true };
+        let [start, end] = [from, to].map(|it| world.time(bytes_of(it)).0);
+        let seen = contact.touch(bytes_of(to)).seen();
+        self.offers().get(seen).is_some()
+            && end.checked_sub(start).is_some_and(|ticks| ticks <= 10 * OFFER_LIFE_TICKS)
+            && (start + 1..=end).all(|time| self.surely_latest(WorldTime(time)).is_some())
+    }
+}
+
+/// Whether any step from the one state to the other was marked.
+#[inline(always)]
+pub(crate) fn are_marked<G: Game>(game: &G, from: &G::State, to: &G::State) -> bool {
+    game.contact()
+        .is_some_and(|it| it.touch(bytes_of(from)).marks() != it.touch(bytes_of(to)).marks())
+}
+
+/// [`find_path`], with each guess at what the steps knew. The `ticks` are left with the one that leads there.
+pub(crate) fn find_path_by_guesses<G: Game>(
+    game: &G,
+    known: (&Bodies, &Told),
+    from: (Tick, &G::State),
+    (ticks, limits): (&mut [Options<G>], (usize, bool)),
+    is_goal: &dyn Fn(&G::State) -> bool,
+) -> Option<(Vec<Step<G::Input>>, G::State)> {
+    guesses(game, known, from, ticks).into_iter().find_map(|guess| {
+        ticks.iter_mut().zip(guess).for_each(|(options, it)| options.bodies = it);
+        match find_path(game, from.1, ticks, limits, is_goal) {
+            Path::Found(steps, end) => Some((steps, end)),
+            Path::None | Path::TooMany => None,
+        }
+    })
+}
+
+/// What the `ticks` that follow `from` may have known, if more than the offers that their inputs name. The
+/// likeliest comes first.
+fn guesses<G: Game>(
+    game: &G,
+    (heard, told): (&Bodies, &Told),
+    (start, from): (Tick, &G::State),
+    ticks: &[Options<G>],
+) -> Vec<Vec<Bodies>> {
+    let Some((contact, world)) = game.contact().zip(game.surroundings()) else { return Vec::new() };
+    let mut guesses = Vec::new();
+    let each_told = || (1..=ticks.len() as u64).map(|nth| told.get(&(start + nth)));
+    let tellers = each_told().flatten().map(Vec::len).max().unwrap_or(0);
+    for nth_last in 0..tellers {
+        let pick = |all: &Vec<Bodies>| all[all.len().saturating_sub(nth_last + 1)].clone();
+        guesses.push(each_told().map(|it| it.map_or(Bodies::full([]), pick)).collect());
+    }
+
+    let mut time = world.time(bytes_of(from));
+    let times = Vec::from_iter(ticks.iter().map(|options| {
+        for (_, update) in &options.world_updates {
+            time = if let WorldUpdate::SetTime(set) = update { *set } else { time };
+        }
+        time = time + 1;
+        time
+    }));
+    let seen = contact.touch(bytes_of(from)).seen();
+    let usable = heard.offers().all().iter().filter(|it| seen <= it.date && it.date <= time);
+    let full = Bodies::full(usable.cloned());
+    let with = |is_full| Bodies { is_full, ..full.clone() };
+    let known = Vec::from_iter(times.iter().map(|it| with(!heard.surely_lacks_latest(*it))));
+    let cuts = (0..times.len())
+        .filter(|at| known[*at].is_full && heard.surely_latest(times[*at]).is_none());
+    let cut_at = |cut: usize| {
+        let date_at = |at: usize| heard.offers().latest_at(times[at]).map(|it| it.date);
+        let is_cut = |at: usize| at >= cut && date_at(at) == date_at(cut);
+        Vec::from_iter((0..times.len()).map(|at| with(known[at].is_full && !is_cut(at))))
+    };
+    let with_cuts = Vec::from_iter(cuts.rev().take(MOST_CUTS).map(cut_at));
+    guesses.push(known);
+    guesses.extend(with_cuts);
+    // A leader drops the offers of a player who rests.
+    guesses.push(vec![Bodies::default(); ticks.len()]);
+    guesses
+}
