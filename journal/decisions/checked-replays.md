@@ -95,3 +95,12 @@ We looked for a code that is as strong with fewer bits. All were judged on paper
 So 32 bits are the least that gives each player a verdict of its own, whatever the others' replays do. They cost 4 bytes an input, to the two followers together. At a round trip of zero that makes about 61 bytes where halves had 57, or 0.72 of `5205a21d`'s where the aim is 0.65.
 
 Disks [thin their logs](thinned-journal.md) again, or they would write a third more than at `5205a21d`. That took 2% of a worker's time, so the disk's thread now does it.
+
+With that, and [four copies of each input](compact-packets.md), 1,500 bundled players on three servers gave these bytes an input. Each row is one run of 20 s on a dev build, with `--set gather_us=500 --bundle-wait-us 1000`.
+They do not compare with [the runs with halves](compact-packets.md#results), which lasted a minute on busier cores: late passes make longer entries, and a new link repeats every input for 5 s.
+
+| | Up | Down | Followers | Disks |
+| --- | --- | --- | --- | --- |
+| A round trip of zero, three shards | 24.6 | 16.3 | 24.0 | 25.5 |
+| The same with 256 shards | 24.7 | 16.3 | 51.4 | 38.0 |
+| 100 ms and 1% loss, three shards | 40.8 | 17.2 | 24.2 | 26.1 |
