@@ -40,4 +40,8 @@ The story `facts` now judges every index that a worker is given: none may lack a
 
 Both schedules ran unchanged with seed 1, on a dev build, and W1 held in both. They shared four cores with a compiler or the simulator, and each broke one limit of time in the view servers: over 1% of rewinds failed in `world-unconfirmed` (W3), and a neighbour waited 0.6 s in `world-losses` (N2).
 
+A second run of each, on calm cores, used the same programs with a later client, whose protocol of views differed, so only W1 counts. It held in `world-unconfirmed`. **It broke once in `world-losses`,** in 3.4 million checks: 0.9 s after a stop of everything, a player learnt a value again that it had lacked within its region.
+We did not trace that. The likely cause is the gate: the stop left an unconfirmed change in the store, so each new process had no facts until shard 0 served and had confirmed it. Shard 0 itself waits 400 ms for facts, and the other shards then start without them.
+Two cures are open: a stopping server confirms and marks what it holds, or shard 0 answers for the head before it serves players.
+
 A change's latency, and `cargo xtask trials world`, have not been measured again.
