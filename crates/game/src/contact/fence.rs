@@ -67,16 +67,21 @@ impl Fence {
     ) -> Fence {
         let margin = i64::from(contact.core_mm) * 5 / 6;
         let millimetres = |it: i64| it.clamp(0, u16::MAX.into()) as u16;
-        let mut fence = Fence { sides: [FenceSide::OPEN; 8], furthest_mm: u16::MAX };
+        // For each side, the least distance and the least speed along its direction.
+        let mut least = [(i64::MAX, i64::MAX); 8];
         let is_level = |it: &&OfferedBody| own.clearance_mm(contact, it) < margin;
         for other in candidates[contact.slots..].iter().filter(is_level) {
             let offset = Flat::between(own.position_mm, other.reckoned_mm(own.time));
-            let facing = side_facing(offset);
-            let (direction, side) = (DIRECTIONS[facing], &mut fence.sides[facing]);
-            let speed = (other.velocity().dot(direction) / ONE).clamp(0, u8::MAX.into()) as u8;
-            side.clear_mm = side.clear_mm.min(millimetres(offset.dot(direction) / ONE - margin));
-            side.recedes_mm = side.recedes_mm.min(speed);
+            let side = side_facing(offset);
+            let (direction, (distance, speed)) = (DIRECTIONS[side], least[side]);
+            least[side] =
+                (distance.min(offset.dot(direction)), speed.min(other.velocity().dot(direction)));
         }
+        let sides = least.map(|(distance, speed)| FenceSide {
+            clear_mm: millimetres(distance / ONE - margin),
+            recedes_mm: (speed / ONE).clamp(0, u8::MAX.into()) as u8,
+        });
+        let mut fence = Fence { sides, furthest_mm: u16::MAX };
         if candidates.len() >= MAX_CANDIDATES {
             let squared = |it: &OfferedBody| {
                 let along = |axis: usize| it.position_mm[axis].abs_diff(own.position_mm[axis]);

@@ -76,9 +76,10 @@ impl Offer {
             // A tie goes by ID, so that the order of a search makes no difference.
             let mut keys = [0; MAX_CANDIDATES];
             let keys = &mut keys[..nearest.len().min(MAX_CANDIDATES)];
-            for ((key, body), at) in keys.iter_mut().zip(&*nearest).zip(0..) {
-                let rank = rank_of(contact, &own, body).min((1 << 24) - 1) as u64;
-                *key = rank << 40 | u64::from(body.session.0 as u32) << 8 | at;
+            let ranked = ranks(contact, &own, nearest).into_iter().zip(&*nearest);
+            for ((key, (rank, body)), at) in keys.iter_mut().zip(ranked).zip(0..) {
+                *key =
+                    u64::from(rank.to_bits()) << 32 | u64::from((body.session.0 as u32) << 8) | at;
             }
             keys.select_nth_unstable(contact.slots);
             let best = keys[..contact.slots].iter().fold(0, |all, key| all | 1 << (key & 0xff));
@@ -122,11 +123,26 @@ impl Offer {
     }
 }
 
-/// The lower, the more it matters: its closest approach, and a little of its present distance.
-fn rank_of(contact: &Contact, own: &OfferedBody, other: &OfferedBody) -> i64 {
-    let offset = Flat::between(own.position_mm, other.reckoned_mm(own.time));
-    let way = (other.velocity() - own.velocity()) * RANKED_TICKS;
-    let share = (-offset.dot(way) * ONE / way.dot(way).max(1)).clamp(0, ONE);
-    let closest = (offset + way.scaled(share, ONE)).length().max(contact.core_mm.into());
-    closest + offset.length() * 3 / 10 + own.clearance_mm(contact, other)
+/// The lower, the more a body matters: its closest approach, and a little of its present distance.
+///
+/// It uses only the operations that IEEE 754 makes the same everywhere. In integers, each division would wait for a
+/// branch that cannot be predicted. In floats, the second loop ranks several bodies at once.
+fn ranks(contact: &Contact, own: &OfferedBody, others: &[OfferedBody]) -> [f32; MAX_CANDIDATES] {
+    let [mut x, mut z, mut way_x, mut way_z, mut ranks] = [[0.0f32; MAX_CANDIDATES]; 5];
+    for (at, other) in others.iter().enumerate().take(MAX_CANDIDATES) {
+        let offset = Flat::between(own.position_mm, other.reckoned_mm(own.time));
+        let way = (other.velocity() - own.velocity()) * RANKED_TICKS;
+        [x[at], z[at], way_x[at], way_z[at]] =
+            [offset.0, offset.1, way.0, way.1].map(|it| it as f32);
+        ranks[at] = own.clearance_mm(contact, other) as f32;
+    }
+    let length = |x: f32, z: f32| (x * x + z * z).sqrt();
+    for at in 0..MAX_CANDIDATES {
+        let (x, z, way_x, way_z) = (x[at], z[at], way_x[at], way_z[at]);
+        let share =
+            (-(x * way_x + z * way_z) / (way_x * way_x + way_z * way_z + 1.0)).clamp(0.0, 1.0);
+        let closest = length(x + way_x * share, z + way_z * share).max(contact.core_mm as f32);
+        ranks[at] += closest + length(x, z) * 0.3;
+    }
+    ranks
 }
