@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Body, Contact, Presence, SessionId, Tick, Time, WorldTime};
-use surefoot_view::{Dealer, Frame, OfferDrops, OfferSettings, Offerer, ViewServer, World};
+use surefoot_view::{
+    Dealer, Frame, OfferDrops, OfferSettings, Offerer, Snapshot, ViewServer, World,
+};
 use surefoot_wire::view::Range;
 use surefoot_wire::{Key, ShardId};
 
@@ -51,24 +53,7 @@ fn main() {
         let snapshot = world.snapshot(now);
         times[0].push(began.elapsed());
 
-        let all_ready = Barrier::new(offerers.len());
-        let work = |offerer: &mut Offerer| {
-            let mut by_shard = vec![Vec::new(); SHARDS.into()];
-            all_ready.wait();
-            let began = Instant::now();
-            offerer.offer_to_all(
-                &snapshot,
-                |a, b| a.visibility == b.visibility,
-                |shard, offer| {
-                    surefoot_wire::offer::write(&mut by_shard[usize::from(shard.0)], &offer);
-                },
-            );
-            (began, Instant::now(), by_shard.concat())
-        };
-        let made: Vec<_> = std::thread::scope(|scope| {
-            let threads = Vec::from_iter(offerers.iter_mut().map(|it| scope.spawn(|| work(it))));
-            threads.into_iter().map(|it| it.join().unwrap()).collect()
-        });
+        let made = make_offers(&mut offerers, &snapshot);
         let first = made.iter().map(|it| it.0).min().unwrap();
         times[1].push(made.iter().map(|it| it.1 - first).max().unwrap());
         times[2].push(made.iter().map(|it| it.1 - it.0).sum());
@@ -90,4 +75,26 @@ fn main() {
         print!(" {name} {:.1}/{:.1}", at(50), at(99));
     }
     println!();
+}
+
+/// For each thread: when it began and ended, and its offers.
+fn make_offers(offerers: &mut [Offerer], snapshot: &Snapshot) -> Vec<(Instant, Instant, Vec<u8>)> {
+    let all_ready = Barrier::new(offerers.len());
+    let work = |offerer: &mut Offerer| {
+        let mut by_shard = vec![Vec::new(); SHARDS.into()];
+        all_ready.wait();
+        let began = Instant::now();
+        offerer.offer_to_all(
+            snapshot,
+            |a, b| a.visibility == b.visibility,
+            |shard, offer| {
+                surefoot_wire::offer::write(&mut by_shard[usize::from(shard.0)], &offer);
+            },
+        );
+        (began, Instant::now(), by_shard.concat())
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(offerers.iter_mut().map(|it| scope.spawn(|| work(it))));
+        threads.into_iter().map(|it| it.join().unwrap()).collect()
+    })
 }

@@ -112,7 +112,6 @@ impl Chooser {
         }
         memory.has_met_all |= memory.swept_to.is_none();
         memory.choices = memory.choices.saturating_add(1);
-        add_mounts(sight, &mut self.found);
         let key =
             |(it, nth): (&Found, u64)| u64::from(!it.priority) << 56 | it.distance << 16 | nth;
         self.order.clear();
@@ -129,6 +128,7 @@ impl Chooser {
             }
         }
         shown.iter().for_each(|it| self.marks[it.member as usize] = Mark::default());
+        add_mounts(sight, (shown, count / 3), &mut self.chosen);
         &self.chosen
     }
 

@@ -1,15 +1,16 @@
 //! Keeps a mount in view whenever its rider is, since a client draws the rider on it.
 
-use std::cmp::Reverse;
-
 use surefoot_game::{LEASH_MM, MAX_MOUNTS, Presence};
 
-use crate::choice::Sight;
-use crate::snapshot::Found;
+use crate::choice::{Chosen, Sight};
 
-/// Ranks each mount just before the first of its riders, and the viewer's own first of all. One that is
-/// hidden or out of range stays out.
-pub(crate) fn add_mounts(sight: &Sight<impl Fn(&Presence) -> Option<u8>>, found: &mut Vec<Found>) {
+/// Puts each mount just before the first of its riders, and the viewer's own first of all. One that is hidden or
+/// out of range stays out. Up to `room` that were not chosen are added, and they displace nobody.
+pub(crate) fn add_mounts(
+    sight: &Sight<impl Fn(&Presence) -> Option<u8>>,
+    (shown, mut room): (&[Chosen], usize),
+    chosen: &mut Vec<Chosen>,
+) {
     let Some(riding) = sight.riding else { return };
     let mount_of = |rider: &Presence| {
         let place = sight.world.place_of(riding.seat(&rider.outfit)?.mount)?;
@@ -17,24 +18,34 @@ pub(crate) fn add_mounts(sight: &Sight<impl Fn(&Presence) -> Option<u8>>, found:
         let is_leashed = (0..3).all(|axis| mount[axis].abs_diff(rider[axis]) <= LEASH_MM.into());
         sight.of(place).filter(|_| is_leashed)
     };
-    let carry = |found: &mut Vec<Found>, mut rider, priority: u8, mut distance: u64| {
+    // Returns by how many places that has moved the rider, who was at `at`.
+    let mut carry = |chosen: &mut Vec<Chosen>, mut rider, at: usize, is_chosen: bool| {
+        let mut moved = 0;
         for _ in 0..MAX_MOUNTS {
-            let Some(mount) = mount_of(rider) else { break };
-            let at = found.iter().position(|it| it.member == mount.member).unwrap_or_else(|| {
-                found.push(mount);
-                found.len() - 1
-            });
-            distance = distance.saturating_sub(1);
-            if (Reverse(priority), distance) < (Reverse(found[at].priority), found[at].distance) {
-                found[at] = Found { distance, priority, ..mount };
+            let Some(found) = mount_of(rider) else { break };
+            let is_it = |it: &Chosen| it.member == found.member;
+            match chosen.iter().position(is_it) {
+                Some(from) if from < at + moved + usize::from(is_chosen) => {}
+                Some(from) => {
+                    chosen[at..=from].rotate_right(1);
+                    moved += 1;
+                }
+                None if room == 0 => break,
+                None => {
+                    let handle = shown.iter().find(|it| is_it(it)).and_then(|it| it.handle);
+                    chosen.insert(
+                        at,
+                        Chosen { member: found.member, is_favoured: found.priority > 0, handle },
+                    );
+                    (moved, room) = (moved + 1, room - 1);
+                }
             }
-            rider = sight.world.presence_at(mount.member);
+            rider = sight.world.presence_at(found.member);
         }
+        moved
     };
-    for at in 0..found.len() {
-        let Found { distance, member, priority } = found[at];
-        carry(found, sight.world.presence_at(member), priority, distance);
+    let mut at = carry(chosen, sight.viewer, 0, false);
+    while let Some(rider) = chosen.get(at).map(|it| sight.world.presence_at(it.member)) {
+        at += carry(chosen, rider, at, true) + 1;
     }
-    let highest = found.iter().map(|it| it.priority).max().unwrap_or(0);
-    carry(found, sight.viewer, highest, 0);
 }

@@ -5,9 +5,8 @@ use surefoot::{Movement, Playtest};
 
 use crate::{FaceOff, Hockey, Input, State, TOP_SPEED, rink};
 
-/// A bot that strays further than this from the scrum's middle turns back.
-const SCRUM_REACH: i32 = 5_000;
-const SCRUM: [i32; 2] = [-4_000, 0];
+/// A bot turns back once it is this far outside the starting square.
+const STRAYS_MM: i32 = 2_000;
 
 /// One bot.
 #[derive(Clone)]
@@ -29,8 +28,8 @@ impl Playtest for Hockey {
             return *input;
         }
         if rng.one_in(40) {
-            let side =
-                |axis: usize| ((SCRUM[axis] - predicted.position[axis]) / SCRUM_REACH).signum();
+            let (middle, reach) = (self.middle_of_scrum(), self.scrum / 2 + STRAYS_MM);
+            let side = |axis: usize| ((middle[axis] - predicted.position[axis]) / reach).signum();
             let sides = [(1, 0), (1, 1), (0, 1), (-1, 1), (-1, 0), (-1, -1), (0, -1), (1, -1)];
             let back = sides.iter().position(|it| *it == (side(0), side(1)));
             (input.direction, input.thrust) = (back.map_or(rng.any(), |it| it as u8 * 32), 150);
@@ -46,16 +45,16 @@ impl Playtest for Hockey {
 
     fn sample_command(&self, seed: u64) -> FaceOff {
         let mut rng = Rng::new(seed);
-        FaceOff { at: SCRUM.map(|it| it + rng.between(-8_000, 8_000) as i32) }
+        let most = i64::from(self.scrum / 2 + 2 * STRAYS_MM);
+        FaceOff { at: self.middle_of_scrum().map(|it| it + rng.between(-most, most) as i32) }
     }
 
     fn check_limits(&self, before: &State, after: &State, steps: u64) -> Result<(), String> {
         if !rink::is_ice(after.position.map(i64::from)) {
             return Err(format!("bounds: at {:?}", after.position));
         }
-        // A rider catches up with its mount in jumps, and may have got on and off between two states.
-        let may_have_ridden = steps > 1 || after.is_riding != 0;
-        let most = if may_have_ridden {
+        // A rider catches up with its mount in jumps.
+        let most = if after.rode_at != before.rode_at {
             crate::ride::FALLS_OFF_BEYOND + rink::WALL_REACH as u64
         } else {
             TOP_SPEED as u64 + 20

@@ -2,9 +2,9 @@
 
 use bytemuck::{Pod, Zeroable};
 use surefoot::fixed::ONE;
-use surefoot::{Game, Near, OfferedBody, WorldTime};
+use surefoot::{Near, OfferedBody, WorldTime};
 
-use crate::{Hockey, Input, State, TOP_SPEED, along, length};
+use crate::{Input, State, TOP_SPEED, along, length};
 
 /// Bodies press on each other across a gap of up to this.
 const PRESSES_WITHIN: i64 = 50;
@@ -54,7 +54,7 @@ impl Stance {
 /// The velocity at which the bodies that touch this skater move it.
 pub(crate) fn push_on(state: &State, near: &Near) -> [i64; 2] {
     let (mut push, is_braced) = ([0; 2], Stance::of(state).is_braced());
-    let touching = near.bodies(Hockey.position(state)).filter(|it| it.gap_mm() < PRESSES_WITHIN);
+    let touching = near.bodies(state.position_mm()).filter(|it| it.gap_mm() < PRESSES_WITHIN);
     for other in touching.filter(|_| !is_braced) {
         let (theirs, away) = (Stance::read(other.saved), other.away());
         let pressing = (theirs.wish()[0] * away[0] + theirs.wish()[1] * away[1]) / ONE;

@@ -22,10 +22,15 @@ pub const TOP_SPEED: i64 = 100;
 const GRIP: i64 = 5;
 const GRIP_WHEN_SHOVED: i64 = 1;
 const SHOVE_EVERY_TICKS: u64 = 100;
+const USUAL_SCRUM: i32 = 8_000;
+const LARGEST_SCRUM: i32 = 400_000;
 const RIDING: Riding = Riding { heading_offset: Some(0) };
 
 /// The world. It is the same for every seed.
-pub struct Hockey;
+pub struct Hockey {
+    /// The side of the square in which skaters start, and bots play.
+    scrum: i32,
+}
 
 /// One skater.
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize)]
@@ -41,6 +46,8 @@ pub struct State {
     pub hit_by_shove_of: WorldTime,
     /// It has little grip until then.
     pub reels_until: WorldTime,
+    /// When it last rode.
+    pub rode_at: WorldTime,
     /// The ID of whoever carries it, if `is_riding`.
     pub mount: u64,
     /// Contact needs the time that all players share.
@@ -100,6 +107,19 @@ impl Input {
     }
 }
 
+impl Hockey {
+    /// The square lies 2 m before the wall.
+    fn middle_of_scrum(&self) -> [i32; 2] {
+        [-2_000 - self.scrum / 2, 0]
+    }
+}
+
+impl State {
+    fn position_mm(&self) -> [i64; 3] {
+        [self.position[0].into(), 0, self.position[1].into()]
+    }
+}
+
 impl Game for Hockey {
     const NAME: &'static str = "hockey";
     const VERSION: u32 = 1;
@@ -109,13 +129,22 @@ impl Game for Hockey {
     type Command = FaceOff;
 
     fn new(_world_seed: u64) -> Hockey {
-        Hockey
+        Hockey { scrum: USUAL_SCRUM }
+    }
+
+    fn load(_world_seed: u64, world_file: &[u8]) -> Result<Hockey, String> {
+        match String::from_utf8_lossy(world_file).trim().parse() {
+            Ok(scrum @ 1_000..=LARGEST_SCRUM) => Ok(Hockey { scrum }),
+            _ => Err(format!(
+                "it must hold the side of the starting square: 1000 to {LARGEST_SCRUM} mm"
+            )),
+        }
     }
 
     fn spawn(&self, session: SessionId) -> State {
-        let spread = |bits: u64| (bits % 8_000) as i32;
-        let luck = mix(session.0);
-        State { position: [-2_000 - spread(luck), spread(luck >> 32) - 4_000], ..State::zeroed() }
+        let spread = |bits: u64| (bits % self.scrum as u64) as i32 - self.scrum / 2;
+        let ([x, z], luck) = (self.middle_of_scrum(), mix(session.0));
+        State { position: [x + spread(luck), z + spread(luck >> 32)], ..State::zeroed() }
     }
 
     fn step(&self, state: &mut State, input: &Input) {
@@ -162,7 +191,7 @@ impl Game for Hockey {
     }
 
     fn position(&self, state: &State) -> [i64; 3] {
-        [state.position[0].into(), 0, state.position[1].into()]
+        state.position_mm()
     }
 
     fn appearance(&self, state: &State) -> Appearance {

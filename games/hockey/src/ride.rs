@@ -1,9 +1,9 @@
 //! Riding. The engine draws a rider on its seat. These rules decide who rides, and where it lands.
 
-use surefoot::{Game, Near, NearBody};
+use surefoot::{Near, NearBody};
 
 use crate::contact::Stance;
-use crate::{Hockey, Input, State, rink};
+use crate::{Input, State, rink};
 
 /// On the mount's shoulders, and a little behind.
 pub const SEAT_MM: [i16; 3] = [-200, 900, 0];
@@ -17,7 +17,7 @@ pub(crate) const FALLS_OFF_BEYOND: u64 = 25_000;
 /// A rider goes only to positions that its mount has saved. A guess of where the mount is now could lie
 /// beyond a wall of players that has stopped it, and the rider could get off there.
 pub(crate) fn step(state: &mut State, near: &Near) -> bool {
-    let from = Hockey.position(state);
+    let from = state.position_mm();
     let may_ride = |it: &NearBody| {
         let (theirs, at) = (Stance::read(it.saved), it.saved.position_mm);
         let apart = [0, 2].map(|axis| at[axis].abs_diff(from[axis]).min(FALLS_OFF_BEYOND + 1));
@@ -35,7 +35,7 @@ pub(crate) fn step(state: &mut State, near: &Near) -> bool {
     if let Some(mount) = mount {
         let [x, _, z] =
             mount.position_mm.map(|it| it.clamp(i32::MIN.into(), i32::MAX.into()) as i32);
-        state.position = rink::nearest_ice([x, z]);
+        (state.position, state.rode_at) = (rink::nearest_ice([x, z]), state.world.now());
         state.velocity = [0, 2].map(|axis| mount.body.velocity_mm[axis].into());
     }
     mount.is_some()

@@ -1,7 +1,7 @@
 //! The boards, and a wall across the rink with a doorway that three skaters can hold.
 
 /// From the middle to the boards.
-pub const HALF_WIDTH: i32 = 60_000;
+pub const HALF_WIDTH: i32 = 450_000;
 /// The wall runs along `z`. A skater's middle keeps this far from `x` = 0, except in the doorway.
 pub const WALL_REACH: i32 = 800;
 /// In the doorway, a skater's middle stays within this of `z` = 0.

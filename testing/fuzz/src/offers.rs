@@ -48,21 +48,10 @@ enum Move {
     },
 }
 
-/// Whatever the feed and the return hold, nothing panics. If neither was changed, every offer is taken.
-pub fn offers(bytes: &[u8]) {
-    let (me, riding, slots) = (Server::new(0).name, Hockey.riding(), bytes.len() % 16 + 1);
-    let contact = Contact { slots, ..Hockey.contact().expect("it has contact") };
-    let mut offerer =
-        Offerer::new(OfferSettings { me, range: range(), shards: 1, contact, riding });
-    let (mut dealer, mut world) = (Dealer::new(range()), World::default());
-    let mut history = History::new(me, range(), 1).with_riding(riding);
-    let mut players = Vec::from_iter((0..PLAYERS.into()).map(|id| {
-        let session = SessionId(id);
-        Presence::of(&Hockey, session, Tick(0), &Hockey.spawn(session))
-    }));
-    for (next, round) in crate::script::<Move>(bytes, MOVES).zip(1..) {
+impl Move {
+    fn change(&self, players: &mut [Presence], history: &History) {
         let nth = |player: u8| usize::from(player % PLAYERS);
-        match next {
+        match *self {
             Move::Teleport { player, position_mm } => {
                 players[nth(player)].position_mm = position_mm
             }
@@ -92,6 +81,24 @@ pub fn offers(bytes: &[u8]) {
             }
             Move::Feed(_) | Move::Return(_) => {}
         }
+    }
+}
+
+/// Whatever the feed and the return hold, nothing panics. If neither was changed, every offer is taken.
+pub fn offers(bytes: &[u8]) {
+    let game = Hockey::new(0);
+    let (me, riding, slots) = (Server::new(0).name, game.riding(), bytes.len() % 16 + 1);
+    let contact = Contact { slots, ..game.contact().expect("it has contact") };
+    let mut offerer =
+        Offerer::new(OfferSettings { me, range: range(), shards: 1, contact, riding });
+    let (mut dealer, mut world) = (Dealer::new(range()), World::default());
+    let mut history = History::new(me, range(), 1).with_riding(riding);
+    let mut players = Vec::from_iter((0..PLAYERS.into()).map(|id| {
+        let session = SessionId(id);
+        Presence::of(&game, session, Tick(0), &game.spawn(session))
+    }));
+    for (next, round) in crate::script::<Move>(bytes, MOVES).zip(1..) {
+        next.change(&mut players, &history);
         players.iter_mut().for_each(|it| it.tick = it.tick + 5);
         let now = Time::from(Duration::from_millis(50 * round));
         let read = (
@@ -124,11 +131,11 @@ pub fn offers(bytes: &[u8]) {
         }
         let mut drops = OfferDrops::default();
         dealer.intake(&[me]).handle_offers(me, &request, &mut drops, |_, offer| {
-            let (mut state, mut held) = (Hockey.spawn(offer.own.session), Offers::NONE);
+            let (mut state, mut held) = (game.spawn(offer.own.session), Offers::NONE);
             held.insert(held.date(offer, WorldTime(1)));
             let mut input = Input { buttons: round as u8, ..Input::push(0, 255) };
-            held.name_newest(&Hockey, &state, &mut input);
-            held.step(&Hockey, &mut state, &input, Knowledge::Full);
+            held.name_newest(&game, &state, &mut input);
+            held.step(&game, &mut state, &input, Knowledge::Full);
         });
         assert!(matches!(next, Move::Feed(_) | Move::Return(_)) || drops == OfferDrops::default());
     }

@@ -39,8 +39,8 @@ impl<G: Playtest> Simulator<G> {
         if plan.story == Story::Figures {
             return crate::figures::run(rng, outcome);
         }
-        if plan.story == Story::Crowd {
-            return crate::crowd::run(rng, outcome);
+        if matches!(plan.story, Story::Crowd | Story::Riding) {
+            return crate::crowd::run(rng, outcome, plan.story == Story::Riding);
         }
         if plan.story == Story::Facts {
             return crate::keepers::run(outcome);

@@ -60,6 +60,11 @@ fn players_who_touch_keep_every_promise_and_pass_no_wall() {
 }
 
 #[test]
+fn a_crowd_of_riders_is_shown_with_its_mounts() {
+    check(Fixed { story: Some(Story::Riding), ..Fixed::default() }, 0..40);
+}
+
+#[test]
 fn fifty_servers_ride_out_crashes() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::Crash]));
     check(Fixed { story, faults, servers: Some(50), seconds: Some(5), ..Fixed::default() }, 0..1);

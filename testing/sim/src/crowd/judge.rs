@@ -12,6 +12,7 @@ use surefoot_view::{Settings, Watchers};
 use surefoot_wire::MAX_PACKET_BYTES;
 use surefoot_wire::view::{Answer, MAX_OFF_REWIND_MM, Roster};
 
+use super::mounts::missing_mount;
 use super::players::{Players, key_of, may_see, rank};
 use super::{LIAR, SETTLED_AFTER, WATCHERS};
 
@@ -83,6 +84,15 @@ impl Judge {
         let listed = Vec::from_iter(view.sessions());
         if let Some(ghost) = listed.iter().find(|it| ranked.iter().all(|(.., id)| id != *it)) {
             return Err(breach(SAVED, format!("still has {ghost}, who is hidden or far, in view")));
+        }
+        let visible = Vec::from_iter(ranked.iter().map(|it| it.2));
+        if let Some(mount) =
+            missing_mount(&self.players, (&viewer, self.settings.nearest), &visible, &listed)
+        {
+            return Err(breach(
+                COMPLETE,
+                format!("has a rider in view, and not its mount {mount}"),
+            ));
         }
         let is_close = |it: &&(_, u64, _)| it.1 <= self.settings.range.enter_mm().pow(2);
         for (.., session) in ranked.iter().take(self.settings.nearest).filter(is_close) {

@@ -3,6 +3,7 @@
 //! Views never meet a worker, so this story has no shards. One watcher lies about what it has taken.
 
 mod judge;
+mod mounts;
 mod players;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -59,8 +60,8 @@ struct Scene {
     outcome: Outcome,
 }
 
-pub(crate) fn run(rng: Rng, outcome: Outcome) -> Outcome {
-    let mut scene = Scene::new(rng, outcome);
+pub(crate) fn run(rng: Rng, outcome: Outcome, has_riders: bool) -> Outcome {
+    let mut scene = Scene::new(rng, outcome, has_riders);
     let breach = scene.play().err();
     Outcome {
         breach: breach.map(|(promise, detail)| Breach {
@@ -78,7 +79,8 @@ pub(crate) fn run(rng: Rng, outcome: Outcome) -> Outcome {
 impl ViewServer {
     fn new(index: usize, settings: Settings, players: &Players, rng: &mut Rng) -> ViewServer {
         let watchers =
-            Watchers::new(Settings { address: address_of(index), ..settings }, rng.bytes());
+            Watchers::new(Settings { address: address_of(index), ..settings }, rng.bytes())
+                .with_riding(players.riding);
         let world =
             if players.have_world_time() { World::with_rewinds() } else { World::default() };
         ViewServer { world, snapshot: Snapshot::default(), watchers }
@@ -86,7 +88,7 @@ impl ViewServer {
 }
 
 impl Scene {
-    fn new(mut rng: Rng, mut outcome: Outcome) -> Scene {
+    fn new(mut rng: Rng, mut outcome: Outcome, has_riders: bool) -> Scene {
         let (nearest, bytes_per_s) =
             rng.one_of([(8, 3_000), (32, 5_000), (100, 9_000), (250, 12_000)]);
         let settings = Settings {
@@ -108,7 +110,7 @@ impl Scene {
         let mut events = EventQueue::new();
         [Event::Tick, Event::Strike].into_iter().for_each(|event| events.add(Time(0), event));
         let (loss, server) = (rng.one_of([0.0, 0.02, 0.3]), Server::new(&mut rng));
-        let players = Players::new(count, &mut rng);
+        let players = Players::new(count, has_riders, &mut rng);
         Scene {
             now: Time(0),
             events,

@@ -1,7 +1,7 @@
 //! A crowd whose every state follows from its player and its tick, so that the judge need keep none.
 
 use surefoot_game::fixed::{ONE, cos, mix, sin};
-use surefoot_game::{Presence, SessionId, TICK, Tick, Time};
+use surefoot_game::{Presence, Riding, Seat, SessionId, TICK, Tick, Time};
 use surefoot_wire::Key;
 
 use super::STILL_AFTER;
@@ -13,6 +13,7 @@ const IN_PARTY: u64 = 2;
 const PARTY: u64 = 8;
 
 pub struct Players {
+    pub riding: Option<Riding>,
     count: u64,
     seed: u64,
     spread_mm: u64,
@@ -36,10 +37,16 @@ fn ticks_until(now: Time) -> u64 {
 }
 
 impl Players {
-    pub fn new(count: u64, rng: &mut Rng) -> Players {
+    pub fn new(count: u64, has_riders: bool, rng: &mut Rng) -> Players {
         let (spread_mm, centre_mm) =
             (rng.one_of([30_000, 140_000, 500_000]), rng.one_of([0, 100_000, -(1 << 39)]));
-        Players { count, seed: rng.number(), spread_mm, centre_mm }
+        Players {
+            riding: has_riders.then(Riding::default),
+            count,
+            seed: rng.number(),
+            spread_mm,
+            centre_mm,
+        }
     }
 
     /// Whether view servers are to take them for the players of a game that can be rewound.
@@ -67,6 +74,10 @@ impl Players {
         Some(self.after(nth, steps)).filter(|it| steps <= ticks_until(now) && it.session == session)
     }
 
+    fn session(&self, nth: u64) -> SessionId {
+        SessionId(if nth < PARTY { nth } else { mix(self.seed ^ mix(nth)) << 16 | nth })
+    }
+
     /// The low 32 bits wrap during the run. One player in four counts from somewhere else altogether.
     fn first_tick(&self, nth: u64) -> u64 {
         let luck = mix(self.seed ^ nth);
@@ -84,10 +95,16 @@ impl Players {
         };
         let mut outfit = [0; 24];
         outfit[(luck(300) % 24) as usize] = (luck(150) >> 8) as u8;
+        if self.riding.is_some() {
+            // Any other, or itself, or nobody who plays.
+            let mount = self.session((luck(500) >> 8) % (self.count + 1));
+            let seat = Seat { mount, offset_mm: [luck(500) as i8 as i16, 900, 0] };
+            Seat::write((luck(250) % 3 == 0).then_some(seat), &mut outfit);
+        }
         let heading = u64::from(turn) | (luck(40) & 0xff_0000) | (luck(400) & 0xff << 56);
         let visibility = if nth < PARTY { IN_PARTY } else { HIDDEN * u64::from(luck(90) % 5 == 0) };
         Presence {
-            session: SessionId(if nth < PARTY { nth } else { own << 16 | nth }),
+            session: self.session(nth),
             tick: Tick(self.first_tick(nth) + steps),
             position_mm: [place(0, cos(turn)), (luck(30) % 900) as i64, place(24, sin(turn))],
             appearance: heading.to_le_bytes(),

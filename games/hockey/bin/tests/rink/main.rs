@@ -14,6 +14,7 @@ use hockey::{Input, SEAT_MM, State};
 use skater::Skater;
 use studio::{Studio, token, wait_until};
 use surefoot::bytemuck::bytes_of;
+use surefoot::client::Neighbour;
 use surefoot::player::Ticket;
 use surefoot::server::api::{Rewind, TokenRequest};
 use surefoot::server::{AdminClient, Secrets, ViewClient};
@@ -192,6 +193,36 @@ fn a_wall_of_three_holds_a_doorway_through_the_kills_of_servers_and_of_view_serv
 }
 
 #[test]
+fn a_server_counts_offers_that_it_cannot_take_and_passes_on_those_for_another() {
+    let mut rink = Rink::new(&[[-30_000, 5_000], [-28_000, 5_000]]);
+    let secrets = Secrets::load(Some(&rink.studio.path("secrets.toml"))).unwrap();
+    let servers =
+        Vec::from_iter(rink.admin.status().unwrap().servers.into_iter().map(|it| it.member.admin));
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let send = |secret: &str, to: Option<SocketAddr>| {
+        let path = "internal/v1/view-offers?players=127.0.0.1:1&admin=127.0.0.1:1";
+        let request = http.post(format!("http://{}/{path}", servers[0])).bearer_auth(secret);
+        let to = to.map(|it| {
+            ("surefoot-forward-to".try_into().unwrap(), it.to_string().try_into().unwrap())
+        });
+        request.headers(to.into_iter().collect()).body(vec![0xff; 100]).send().unwrap().status()
+    };
+    let metrics =
+        |at: SocketAddr| http.get(format!("http://{at}/metrics")).send().unwrap().text().unwrap();
+    assert_eq!(send(&secrets.admin[0].reveal(), None), 401);
+    for (to, counted_at) in [(None, servers[0]), (Some(servers[1]), servers[1])] {
+        assert_eq!(send(&secrets.views[0].reveal(), to), 200);
+        let count = "surefoot_offers_dropped_total{cause=\"malformed\"} 1\n";
+        rink.play_until(
+            "it is counted",
+            |_, _| Input::default(),
+            |_| metrics(counted_at).contains(count),
+        );
+    }
+    assert!((0..2).any(|it| !metrics(view_address(it)).contains("surefoot_view_offers_total 0\n")));
+}
+
+#[test]
 fn a_skater_pushes_one_who_stands_and_a_shove_knocks_back_its_victim_with_no_correction() {
     let mut rink = Rink::new(&[[-30_000, 0], [-28_000, 0], [20_000, 0], [21_100, 0]]);
     let corrections = rink.skaters[3].corrections();
@@ -208,10 +239,27 @@ fn a_skater_pushes_one_who_stands_and_a_shove_knocks_back_its_victim_with_no_cor
     assert!(rink.skaters[3].corrections() == corrections || fillers > 0);
 }
 
+const MOUNT: usize = 0;
+const RIDER: usize = 1;
+
+/// Where one client draws the rider, and how far that is from the seat on the mount that it draws.
+fn drawn(rink: &mut Rink, id: usize) -> Option<(Option<Neighbour>, f64)> {
+    let (now, player) = (rink.now(), &mut rink.skaters[id].player);
+    let others = Vec::from_iter(player.neighbours(now));
+    let other = |id: usize| others.iter().find(|it| it.session.0 == id as u64);
+    let own = (player.position_mm(now)?, player.client().predicted()?.1.heading);
+    let place = |it| {
+        if it == id { Some(own) } else { other(it).map(|it| (it.position_mm, it.appearance[1])) }
+    };
+    let (([x, y, z], heading), (rider, _)) = (place(MOUNT)?, place(RIDER)?);
+    let (angle, [ahead, up, _]) =
+        (f64::from(heading) / 256.0 * std::f64::consts::TAU, SEAT_MM.map(f64::from));
+    let seat = [x + ahead * angle.cos(), y + up, z + ahead * angle.sin()];
+    Some((other(RIDER).copied(), apart(rider, seat)))
+}
+
 #[test]
 fn everybody_draws_a_passenger_on_its_weaving_mount_and_a_rewind_finds_it_there() {
-    const MOUNT: usize = 0;
-    const RIDER: usize = 1;
     let mut rink = Rink::new(&[[-30_000, -50_000], [-30_900, -50_000], [-30_000, -40_000]]);
     let hold = |id, _: &State| Input::holding([Input::CARRY, Input::RIDE, 0][id]);
     let is_riding = |rink: &mut Rink| rink.skaters[RIDER].saved().unwrap().is_riding == 1;
@@ -227,25 +275,6 @@ fn everybody_draws_a_passenger_on_its_weaving_mount_and_a_rewind_finds_it_there(
         } else {
             hold(id, state)
         }
-    };
-    // Where one client draws the rider, and how far that is from the seat on the mount that it draws.
-    let drawn = |rink: &mut Rink, id: usize| {
-        let (now, player) = (rink.now(), &mut rink.skaters[id].player);
-        let others = Vec::from_iter(player.neighbours(now));
-        let other = |id: usize| others.iter().find(|it| it.session.0 == id as u64);
-        let own = (player.position_mm(now)?, player.client().predicted()?.1.heading);
-        let place = |it| {
-            if it == id {
-                Some(own)
-            } else {
-                other(it).map(|it| (it.position_mm, it.appearance[1]))
-            }
-        };
-        let (([x, y, z], heading), (rider, _)) = (place(MOUNT)?, place(RIDER)?);
-        let (angle, [ahead, up, _]) =
-            (f64::from(heading) / 256.0 * std::f64::consts::TAU, SEAT_MM.map(f64::from));
-        let seat = [x + ahead * angle.cos(), y + up, z + ahead * angle.sin()];
-        Some((other(RIDER).copied(), apart(rider, seat)))
     };
     let are_shown =
         |rink: &mut Rink| (0..3).all(|id| drawn(rink, id).is_some_and(|it| it.1 < 100.0));
