@@ -1,6 +1,6 @@
 //! Keeps a mount in view whenever its rider is, since a client draws the rider on it.
 
-use surefoot_game::{LEASH_MM, MAX_MOUNTS, Presence};
+use surefoot_game::{LEASH_MM, Presence};
 
 use crate::choice::{Chosen, Sight};
 
@@ -21,11 +21,11 @@ pub(crate) fn add_mounts(
     // Returns by how many places that has moved the rider, who was at `at`.
     let mut carry = |chosen: &mut Vec<Chosen>, mut rider, at: usize, is_chosen: bool| {
         let mut moved = 0;
-        for _ in 0..MAX_MOUNTS {
-            let Some(found) = mount_of(rider) else { break };
+        while let Some(found) = mount_of(rider) {
             let is_it = |it: &Chosen| it.member == found.member;
             match chosen.iter().position(is_it) {
-                Some(from) if from < at + moved + usize::from(is_chosen) => {}
+                // It has had its turn, or the chain is a ring.
+                Some(from) if from < at + moved + usize::from(is_chosen) => break,
                 Some(from) => {
                     chosen[at..=from].rotate_right(1);
                     moved += 1;

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use surefoot_game::{LEASH_MM, MAX_MOUNTS, Presence, SessionId};
+use surefoot_game::{LEASH_MM, Presence, SessionId};
 
 use super::players::Players;
+
+/// It only ends a ring. No crowd has a chain so long.
+const LONGEST_CHAIN: usize = 32;
 
 /// A mount that a settled view should have and lacks. The `visible` are all whom the viewer may see, best first.
 pub fn missing_mount(
@@ -23,7 +26,7 @@ pub fn missing_mount(
     let first = BTreeSet::from_iter(visible.iter().take(nearest));
     let riders =
         listed.iter().filter(|it| first.contains(it)).map(|it| players.beside(viewer, *it));
-    let chain = |rider| std::iter::successors(mount_of(&rider), &mount_of).take(MAX_MOUNTS);
+    let chain = |rider| std::iter::successors(mount_of(&rider), &mount_of).take(LONGEST_CHAIN);
     let mounts = |riders: Vec<_>| {
         BTreeSet::from_iter(riders.into_iter().flat_map(chain).map(|it| it.session))
     };
