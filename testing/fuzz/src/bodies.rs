@@ -32,11 +32,11 @@ enum Move {
 /// No bytes cause a panic, every offer fits a packet and arrives as it was logged, and a step that is not
 /// marked is the one that its client predicts.
 pub fn bodies(bytes: &[u8]) {
-    let (mut offers, mut state) = (Offers::NONE, Hockey.spawn(SESSION));
-    let world = Hockey.surroundings().expect("contact needs them");
+    let (mut offers, mut state) = (Offers::NONE, Hockey::new(0).spawn(SESSION));
+    let world = Hockey::new(0).surroundings().expect("contact needs them");
     world.apply(bytes_of_mut(&mut state), Tick(0), &WorldUpdate::SetTime(WorldTime(1_000)));
     for it in crate::script(bytes, 32) {
-        let (time, position_mm) = (state.world.now(), Hockey.position(&state));
+        let (time, position_mm) = (state.world.now(), Hockey::new(0).position(&state));
         let dated = match it {
             Move::Bytes(bytes) => offer::read(&mut Reader::new(&bytes)).ok().map(|mut it| {
                 it.own.session = SESSION;
@@ -60,12 +60,12 @@ pub fn bodies(bytes: &[u8]) {
                         }
                     };
                 let mut others = Vec::from_iter((2..).zip(others).take(MAX_CANDIDATES).map(body));
-                let contact = Hockey.contact().expect("it has contact");
+                let contact = Hockey::new(0).contact().expect("it has contact");
                 Some(offers.date(Offer::choose(&contact, own, &mut others), time + 1))
             }
             Move::Steps { input, names_newest, count } => {
                 (0..count).for_each(|_| step(&offers, &mut state, (input, names_newest)));
-                offers.drop_spent(&Hockey, &state);
+                offers.drop_spent(&Hockey::new(0), &state);
                 None
             }
         };
@@ -91,10 +91,10 @@ fn log_and_send(dated: &DatedOffer) -> DatedOffer {
 fn step(offers: &Offers, state: &mut State, (input, names_newest): ([u8; 4], bool)) {
     let (mut input, mut predicted, marks) = (cast(input), *state, state.touch.marks());
     if names_newest {
-        offers.name_newest(&Hockey, state, &mut input);
+        offers.name_newest(&Hockey::new(0), state, &mut input);
     }
-    offers.step(&Hockey, &mut predicted, &input, Knowledge::Named);
-    offers.step(&Hockey, state, &input, Knowledge::Full);
+    offers.step(&Hockey::new(0), &mut predicted, &input, Knowledge::Named);
+    offers.step(&Hockey::new(0), state, &input, Knowledge::Full);
     assert!(
         state.touch.marks() != marks || bytes_of(state) == bytes_of(&predicted),
         "a surprise has no mark"
