@@ -101,7 +101,8 @@ fn plant_and_hunt(
 
 /// The test has to pass without the bug, but that is for the test suite to show.
 fn plant_and_test(shell: &Shell, tree: &Path, patch: &Path, test: &str) -> Result<String> {
-    let run = cmd!(shell, "cargo test --release -p surefoot-node --test behaviour")
+    let target = if test.contains("::tests::") { "--lib" } else { "--test=behaviour" };
+    let run = cmd!(shell, "cargo test --release -p surefoot-node {target}")
         .args(["--target-dir", SCRATCH, "--manifest-path"])
         .arg(tree.join("Cargo.toml"))
         .args(["--", "--exact", test])

@@ -280,7 +280,8 @@ mod tests {
     use crate::status::Condition;
 
     /// A worker beside three that are half busy with 100 sessions each. Its players go as soon as it says.
-    struct Rig(OnTimeLimit, Load, Time);
+    /// The function makes the last of the three unlike the others.
+    struct Rig(OnTimeLimit, Load, Time, fn(&mut Load));
 
     const WELL: Late = Late { held_up: 0.0, all: 0.0 };
     const STOPPED: Late = Late { held_up: 1.0, all: 1.0 };
@@ -293,17 +294,16 @@ mod tests {
 
     impl Rig {
         fn new() -> Rig {
-            Rig(OnTimeLimit::default(), load(), Time(0))
+            Rig(OnTimeLimit::default(), load(), Time(0), |_| {})
         }
 
         /// Returns the limit after so many intervals, in which the others are late for `usual` of their time.
         fn run(&mut self, intervals: u32, usual: f32, late: impl Fn(u32) -> Late) -> Option<u32> {
             let view = ClusterView::in_use(&[0, 1, 2, 3].map(|server| {
                 let worker = WorkerId { server: ServerId(server), index: 0 };
-                (
-                    Peer { worker, incarnation: Incarnation(1) },
-                    Load { lateness: LateShare::of(usual), ..load() },
-                )
+                let mut load = Load { lateness: LateShare::of(usual), ..load() };
+                (server == 3).then(|| self.3(&mut load));
+                (Peer { worker, incarnation: Incarnation(1) }, load)
             }));
             for nth in 0..intervals {
                 self.2 += INTERVAL;
@@ -352,6 +352,19 @@ mod tests {
         assert_eq!([room(10, 40, 0.05, 0.04), room(10, 20, 0.05, 0.04)], [Some(10), Some(12)]);
         assert_eq!([room(10, 70, 0.05, 0.5), room(9, 150, 0.05, 0.0)], [Some(0); 2]);
         assert_eq!(room(9, 60, 0.05, 0.0), Some(11));
+    }
+
+    #[test]
+    fn a_worker_that_is_behind_keeps_all_while_a_third_of_the_others_are_short_too() {
+        let mut rig = Rig(OnTimeLimit::default(), load(), Time(0), |it| it.calm = false);
+        assert_eq!(rig.run(200, 0.0, |_| BEHIND), None);
+    }
+
+    #[test]
+    fn one_punctual_worker_does_not_make_the_usual_one_late() {
+        let mut rig = Rig(OnTimeLimit::default(), load(), Time(0), |it| it.lateness.0 = 0);
+        rig.run(200, 0.3, |_| Late { held_up: 0.3, all: 0.3 });
+        assert_eq!(rig.1.sessions, 100);
     }
 
     #[test]
