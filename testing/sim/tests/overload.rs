@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use skyreach::Skyreach;
-use surefoot_sim::{Bottleneck, Fixed, FixedOverload, Onset, Simulator, Story, Trouble};
+use surefoot_sim::{
+    Bottleneck, Fixed, FixedNoise, FixedOverload, Onset, Simulator, Story, Trouble,
+};
 
 fn check(fixed: Fixed, seeds: Range<u64>) {
     let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
@@ -43,4 +45,18 @@ fn no_shard_moves_for_a_trouble_that_every_server_has() {
             0..3,
         );
     }
+}
+
+#[test]
+fn moves_make_a_noisy_fleet_less_late() {
+    let late_share = |no_moves| {
+        let (story, noisy) = (Some(Story::BadMachines), FixedNoise { noise: Some(1.0), no_moves });
+        let fixed =
+            Fixed { story, noisy, servers: Some(10), seconds: Some(25), ..Fixed::default() };
+        let outcome = Simulator::<Skyreach>::new(fixed).run(1);
+        assert!(outcome.breach.is_none(), "{}", outcome.verdict());
+        outcome.noisy_play.expect("it was played to the end").late_share
+    };
+    let [with, without] = [false, true].map(late_share);
+    assert!(with < 0.85 * without, "{with} with moves, and {without} without");
 }
