@@ -29,7 +29,7 @@ pub use self::near::{Near, NearBody};
 pub use self::offer::{MAX_CANDIDATES, Offer, OfferedBody};
 pub use self::offers::{DatedOffer, Knowledge, OFFER_LIFE_TICKS, Offers};
 use crate::events::offset_of_field;
-use crate::{Game, WorldTime};
+use crate::{Game, Layout, SurroundingsLayout, WorldTime};
 
 /// The most bodies in an offer.
 pub const MAX_BODIES: usize = 16;
@@ -137,22 +137,33 @@ impl Contact {
     /// Says what is wrong with a game's contact, if it has any.
     pub(crate) fn check<G: Game>(game: &G) -> Result<(), &'static str> {
         let Some(it) = game.contact() else { return Ok(()) };
-        let world = game.surroundings().ok_or("a game with contact needs `surroundings`")?.bytes();
-        let (touch, layout) = (it.touch_offset, game.layout());
+        it.check_within(game.layout(), game.surroundings(), game.view_range_mm())
+    }
+
+    /// The same, from what the game's methods of these names would give.
+    pub fn check_within(
+        self,
+        layout: Layout,
+        surroundings: Option<SurroundingsLayout>,
+        view_range_mm: u32,
+    ) -> Result<(), &'static str> {
+        let world = surroundings.ok_or("a game with contact needs `surroundings`")?.bytes();
+        let touch = self.touch_offset;
         let end = touch.saturating_add(size_of::<Touch>());
         if end > layout.state.into() || touch < world.end && world.start < end {
             Err("the state has no room of its own for a `Touch` at that offset")
-        } else if it.name_offset >= layout.input.into() {
+        } else if self.name_offset >= layout.input.into() {
             Err("the offset of the `OfferName` is beyond the input")
-        } else if it.core_mm == 0 || it.core_mm > it.width_mm || it.width_mm > it.reach_mm {
+        } else if self.core_mm == 0 || self.core_mm > self.width_mm || self.width_mm > self.reach_mm
+        {
             Err("contact needs 0 < `core_mm` <= `width_mm` <= `reach_mm`")
-        } else if it.reach_mm > MAX_REACH_MM {
+        } else if self.reach_mm > MAX_REACH_MM {
             Err("contact's `reach_mm` is over 60,000")
-        } else if it.reach_mm > game.view_range_mm() {
+        } else if self.reach_mm > view_range_mm {
             Err(
                 "contact's `reach_mm` is beyond `view_range_mm`, within which a view server knows players",
             )
-        } else if !(1..=MAX_BODIES).contains(&it.slots) {
+        } else if !(1..=MAX_BODIES).contains(&self.slots) {
             Err("contact needs from 1 to 16 `slots`")
         } else {
             Ok(())

@@ -22,7 +22,21 @@ export type Pose<Fields = {}> = Fields & {
   world_time?: number;
   /** In a game with contact, how far a neighbour is drawn ahead of that moment. Take it from the point that a shot names. */
   guessed_m?: Position;
+  /** The ID of the player who carries this neighbour, if any. */
+  mount?: string;
 };
+
+/** A player whom this one can touch, where its last step took that player to be. To draw it, use `neighbours()`, which is smooth. */
+export interface NearBody {
+  session: string;
+  position_m: Position;
+  /** The room between the two on the ground. It is negative if they overlap. */
+  gap_m: number;
+  /** Whether the two are level enough to touch. */
+  is_level: boolean;
+  /** The six bytes from the game's `body`. */
+  data: number[];
+}
 
 /** `searching` means that the player's server is silent. The client predicts on meanwhile. */
 export type Status =
@@ -58,6 +72,12 @@ export interface Snapshot<Fields = {}> {
   progress_losses: number;
   /** Rises when the player has a new server. */
   epoch: number;
+  /** In a game with contact, the bodies around the player, in order of ID. */
+  near?: NearBody[];
+  /** In such a game, how many saved steps no client could have predicted, in all visits. A correction that comes with a rise is contact's. */
+  marks?: number;
+  /** The ID of the player who carries this one, if any. */
+  mount?: string;
 }
 
 export interface Files {

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use surefoot_client::{Ending, Neighbour, Refusal, Status};
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Appearance, Game, Tick, Time};
+use surefoot_game::{Appearance, Game, NearBody, Tick, Time};
 use surefoot_player::Player;
 
 use crate::Page;
@@ -17,7 +17,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
         let world_time = player.game().surroundings().map(|it| it.time(bytes_of(state)).0 as f64);
         placed(P::pose(state), (tick, world_time), position_mm)
     };
-    json!({
+    let mut snapshot = json!({
         "status": describe(client.status(now)),
         "needs_ticket": player.needs_token(now),
         "needs_update": client.status(now).needs_update(),
@@ -32,6 +32,24 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
         "fillers": tally.fillers,
         "progress_losses": tally.progress_losses,
         "epoch": tally.epoch,
+    });
+    if let Some(marks) = player.marks() {
+        snapshot["marks"] = json!(marks);
+        snapshot["near"] = client.near_bodies().map(of_body).collect();
+    }
+    if let Some(mount) = player.mount_of(player.session()) {
+        snapshot["mount"] = json!(mount.to_string());
+    }
+    snapshot
+}
+
+fn of_body(it: NearBody) -> Value {
+    json!({
+        "session": it.saved.session.to_string(),
+        "position_m": metres(it.position_mm.map(|along| along as f64)),
+        "gap_m": it.gap_mm() as f64 / 1e3,
+        "is_level": it.is_level,
+        "data": it.saved.body.data,
     })
 }
 
@@ -39,6 +57,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
 pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
     let has_world_time = player.world_time().is_some();
     let has_contact = player.game().contact().is_some();
+    let riding = player.game().riding();
     let pair = |it: Neighbour, fields: fn(Appearance) -> Value| {
         let moment = (it.tick, has_world_time.then_some(it.tick));
         json!([it.session.to_string(), placed(fields(it.appearance), moment, it.position_mm)])
@@ -50,6 +69,9 @@ pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
         }
         if has_contact {
             pair[1]["guessed_m"] = json!(metres(it.guessed_mm));
+        }
+        if let Some(seat) = riding.and_then(|riding| riding.seat(&it.outfit)) {
+            pair[1]["mount"] = json!(seat.mount.to_string());
         }
         pair
     };
