@@ -11,8 +11,9 @@ use bytemuck::{Pod, Zeroable};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
-    Appearance, EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES,
-    Movement, Outfit, Playtest, Presence, SessionId, SurroundingsLayout, decode,
+    Appearance, Body, Contact, EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES,
+    MAX_STATE_BYTES, Movement, Near, Outfit, Playtest, Presence, Riding, Seat, SessionId,
+    SurroundingsLayout, decode,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -112,7 +113,37 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
     }
 
     fn step(&self, state: &mut State, input: &[u8; INPUT]) {
-        self.0.step(state, input);
+        match self.0.contact() {
+            None => self.0.step(state, input),
+            Some(_) => self.0.step_among(state, input, &Near::nobody()),
+        }
+    }
+
+    fn step_among(&self, state: &mut State, input: &[u8; INPUT], near: &Near) {
+        self.0.step_among(state, input, near);
+    }
+
+    #[inline]
+    fn contact(&self) -> Option<Contact> {
+        self.0.contact()
+    }
+
+    fn body(&self, state: &State) -> Option<Body> {
+        self.0.body(state)
+    }
+
+    #[inline]
+    fn may_touch(&self, player: &Presence, other: &Presence) -> bool {
+        self.0.may_touch(player, other)
+    }
+
+    #[inline]
+    fn riding(&self) -> Option<Riding> {
+        self.0.riding()
+    }
+
+    fn seat(&self, state: &State) -> Option<Seat> {
+        self.0.seat(state)
     }
 
     fn filler(&self, state: &State) -> [u8; INPUT] {

@@ -13,8 +13,10 @@ mod types;
 pub use boundary::client::*;
 pub use boundary::game::*;
 pub use boundary::rules::{
-    SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SurefootClock, SurefootFactHead, SurefootMaySee,
-    SurefootPresence, SurefootRules,
+    SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SUREFOOT_MAX_BODIES, SUREFOOT_ONE, SurefootBody,
+    SurefootClip, SurefootClock, SurefootContact, SurefootFactHead, SurefootMaySee, SurefootNear,
+    SurefootNearBody, SurefootPresence, SurefootRiding, SurefootRules, SurefootSavedBody,
+    SurefootSeat, SurefootTouch,
 };
 pub use erased::SurefootGame;
 pub use foreign::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};

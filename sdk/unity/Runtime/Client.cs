@@ -22,6 +22,7 @@ namespace Surefoot
         readonly byte[] state = new byte[Marshal.SizeOf<TState>()], input = new byte[Marshal.SizeOf<TInput>()];
         readonly UIntPtr stateSize = (UIntPtr)Marshal.SizeOf<TState>(), inputSize = (UIntPtr)Marshal.SizeOf<TInput>();
         readonly Neighbour[] seen = new Neighbour[Native.MaxNeighbours];
+        readonly NearBody[] bodies = new NearBody[Native.MaxBodies];
 
         /// <summary>Starts to log in, with the token and the views that your backend got from /v1/tokens.</summary>
         public Client(Game game, string token, IEnumerable<string> views)
@@ -35,6 +36,15 @@ namespace Surefoot
 
         /// <summary>The same for the figures that your own servers stream.</summary>
         public List<Neighbour> Figures { get; } = new List<Neighbour>();
+
+        /// <summary>In a game with contact, the players whom this one can touch, as of the last frame. To draw them, use <see cref="Neighbours"/>, which is smooth.</summary>
+        public List<NearBody> NearBodies { get; } = new List<NearBody>();
+
+        /// <summary>In such a game, how many saved steps no client could have predicted, in all visits. A correction that comes with a rise is contact's.</summary>
+        public uint? Marks
+        {
+            get { uint marks; return Native.Check(Native.surefoot_client_marks(client, out marks)) ? marks : (uint?)null; }
+        }
 
         /// <summary>How many ticks the last frame had. Until one has had any, keep a button that was only tapped.</summary>
         public int TicksInLastFrame { get; private set; }
@@ -59,9 +69,11 @@ namespace Surefoot
 
             UIntPtr count;
             Native.Check(Native.surefoot_client_neighbours(client, now, seen, (UIntPtr)seen.Length, out count));
-            CopySeen(count, Neighbours);
+            Copy(seen, count, Neighbours);
             Native.Check(Native.surefoot_client_figures(client, now, seen, (UIntPtr)seen.Length, out count));
-            CopySeen(count, Figures);
+            Copy(seen, count, Figures);
+            Native.Check(Native.surefoot_client_near_bodies(client, bodies, (UIntPtr)bodies.Length, out count));
+            Copy(bodies, count, NearBodies);
             View view;
             Native.Check(Native.surefoot_client_view(client, now, out view));
             return view;
@@ -121,10 +133,17 @@ namespace Surefoot
             return Native.Check(Native.surefoot_client_guessed_mm(client, session, guessedMm));
         }
 
-        void CopySeen(UIntPtr count, List<Neighbour> to)
+        /// <summary>Who carries this player, or one of its neighbours. Null for one who is on foot or unknown.</summary>
+        public ulong? MountOf(ulong rider)
+        {
+            ulong mount;
+            return Native.Check(Native.surefoot_client_mount(client, rider, out mount)) ? mount : (ulong?)null;
+        }
+
+        static void Copy<T>(T[] from, UIntPtr count, List<T> to)
         {
             to.Clear();
-            for (int i = 0; i < (int)count; i++) to.Add(seen[i]);
+            for (int i = 0; i < (int)count; i++) to.Add(from[i]);
         }
 
         /// <summary>Mono reads past the end of an array that is too short. This is null for a type that has none.</summary>

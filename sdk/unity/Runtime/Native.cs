@@ -11,6 +11,7 @@ namespace Surefoot
         const string Library = "surefoot";
         public const uint AbiVersion = 6;
         public const int MaxNeighbours = 2560;
+        public const int MaxBodies = 16;
         public const int OutfitBytes = 24;
 
         /// <summary>Throws if the call failed. Otherwise says whether it gave anything.</summary>
@@ -42,6 +43,9 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_neighbours(ClientHandle client, ulong now, [Out] Neighbour[] neighbours, UIntPtr capacity, out UIntPtr count);
         [DllImport(Library)] public static extern Result surefoot_client_outfit(ClientHandle client, ulong session, [Out] byte[] outfit);
         [DllImport(Library)] public static extern Result surefoot_client_guessed_mm(ClientHandle client, ulong session, [Out] double[] guessedMm);
+        [DllImport(Library)] public static extern Result surefoot_client_near_bodies(ClientHandle client, [Out] NearBody[] bodies, UIntPtr capacity, out UIntPtr count);
+        [DllImport(Library)] public static extern Result surefoot_client_mount(ClientHandle client, ulong rider, out ulong mount);
+        [DllImport(Library)] public static extern Result surefoot_client_marks(ClientHandle client, out uint marks);
         [DllImport(Library)] public static extern Result surefoot_client_figures(ClientHandle client, ulong now, [Out] Neighbour[] figures, UIntPtr capacity, out UIntPtr count);
     }
 

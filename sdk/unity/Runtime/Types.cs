@@ -137,6 +137,36 @@ namespace Surefoot
         public ulong Appearance;
     }
 
+    /// <summary>A player whom this one can touch.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public struct NearBody
+    {
+        /// <summary>The length of a direction.</summary>
+        public const long One = 16384;
+
+        /// <summary>Who it is.</summary>
+        public ulong Session;
+        /// <summary>The world's time in the saved state that tells of it.</summary>
+        public ulong SavedTime;
+        /// <summary>Where that state has it.</summary>
+        public long SavedXMm, SavedYMm, SavedZMm;
+        /// <summary>In a tick.</summary>
+        public short VelocityXMm, VelocityYMm, VelocityZMm;
+        ushort data0, data1, data2;
+        /// <summary>Where the last step took it to be.</summary>
+        public long XMm, YMm, ZMm;
+        /// <summary>The room between the two on the ground. It is negative if they overlap.</summary>
+        public long GapMm;
+        /// <summary>The way from it to this player, with a length of <see cref="One"/>.</summary>
+        public long AwayX, AwayZ;
+        byte isLevel;
+
+        /// <summary>The six bytes of the game's body, with the first as the lowest.</summary>
+        public ulong Data => data0 | (ulong)data1 << 16 | (ulong)data2 << 32;
+        /// <summary>Whether the two are level enough to touch.</summary>
+        public bool IsLevel => isLevel != 0;
+    }
+
     /// <summary>The library refused a call.</summary>
     public sealed class SurefootException : Exception
     {

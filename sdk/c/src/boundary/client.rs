@@ -15,8 +15,8 @@ use crate::SurefootResult::{BadAddress, BadSize, BadToken, Nothing, Panicked};
 use crate::erased::AnyClient;
 use crate::handle::Outcome;
 use crate::{
-    SUREFOOT_MAX_DATAGRAM_BYTES, SurefootAddress, SurefootClient, SurefootGame, SurefootNeighbour,
-    SurefootResult, SurefootView,
+    SUREFOOT_MAX_DATAGRAM_BYTES, SurefootAddress, SurefootClient, SurefootGame, SurefootNearBody,
+    SurefootNeighbour, SurefootResult, SurefootView,
 };
 
 /// Starts to log in, with the text of a connect token from your backend.
@@ -125,6 +125,53 @@ pub unsafe extern "C" fn surefoot_client_guessed_mm(
             client.inner.guessed_mm_of(surefoot_game::SessionId(session)).ok_or(Nothing)?;
         // SAFETY: the header's terms.
         unsafe { to.cast::<[f64; 3]>().write(guessed) };
+        Ok(())
+    })
+}
+
+/// Writes up to `capacity` of the players whom this one can touch, in order of ID, and their `count`.
+/// Each is where the last step took it to be, which jumps a little 20 times a second. To draw them, use
+/// `surefoot_client_neighbours`, which is smooth. There are `SUREFOOT_MAX_BODIES` at most.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_near_bodies(
+    client: Option<&mut SurefootClient>,
+    bodies: *mut SurefootNearBody,
+    capacity: usize,
+    count: *mut usize,
+) -> SurefootResult {
+    // SAFETY: the header's terms.
+    unsafe { copy_seen(client, |it| it.near_bodies(), (bodies, capacity), count) }
+}
+
+/// Writes the ID of whoever carries `rider`, which is this player or a neighbour. For one who is on
+/// foot or unknown, the result is `NOTHING`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_mount(
+    client: Option<&mut SurefootClient>,
+    rider: u64,
+    mount: *mut u64,
+) -> SurefootResult {
+    with(client, |client| {
+        let to = given(NonNull::new(mount))?;
+        let mount = client.inner.mount_of(surefoot_game::SessionId(rider)).ok_or(Nothing)?;
+        // SAFETY: the header's terms.
+        unsafe { to.write(mount.0) };
+        Ok(())
+    })
+}
+
+/// Writes how many saved steps contact has marked as ones that no client could predict, in all of the
+/// player's visits. A correction that comes with a rise is contact's. Without a state, or in a game
+/// without contact, the result is `NOTHING`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_marks(
+    client: Option<&mut SurefootClient>,
+    marks: *mut u32,
+) -> SurefootResult {
+    with(client, |client| {
+        let (to, marks) = (given(NonNull::new(marks))?, client.inner.marks().ok_or(Nothing)?);
+        // SAFETY: the header's terms.
+        unsafe { to.write(marks) };
         Ok(())
     })
 }
@@ -346,11 +393,11 @@ unsafe fn copy_state(
     })
 }
 
-/// `out` must be null or writable for `capacity` neighbours, and `count` null or writable.
-unsafe fn copy_seen(
+/// `out` must be null or writable for `capacity` items, and `count` null or writable.
+unsafe fn copy_seen<T: Copy>(
     client: Option<&mut SurefootClient>,
-    which: impl FnOnce(&mut dyn AnyClient) -> Vec<SurefootNeighbour>,
-    (out, capacity): (*mut SurefootNeighbour, usize),
+    which: impl FnOnce(&mut dyn AnyClient) -> Vec<T>,
+    (out, capacity): (*mut T, usize),
     count: *mut usize,
 ) -> SurefootResult {
     with(client, |client| {

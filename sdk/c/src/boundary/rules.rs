@@ -2,6 +2,8 @@
 //!
 //! Every buffer that a callback gets is aligned, and at least as large as any valid table says.
 
+mod contact;
+mod places;
 mod views;
 
 use std::ffi::{c_char, c_void};
@@ -15,6 +17,8 @@ use surefoot_game::{
     SurroundingsLayout,
 };
 
+pub use self::contact::*;
+pub use self::places::{SurefootClock, SurefootFactHead};
 pub use self::views::SurefootPresence;
 use super::text;
 use crate::foreign::State;
@@ -67,7 +71,7 @@ pub struct SurefootRules {
     pub free_world: Option<unsafe extern "C" fn(world: *mut c_void)>,
     /// Fills in the state of a player who has never played.
     pub spawn: Option<unsafe extern "C" fn(world: *const c_void, session: u64, state: *mut c_void)>,
-    /// Moves the player on by 10 ms.
+    /// Moves the player on by 10 ms. With `contact.step_among`, it is never called and may be null.
     pub step: Option<
         unsafe extern "C" fn(world: *const c_void, state: *mut c_void, input: *const c_void),
     >,
@@ -191,6 +195,10 @@ pub struct SurefootRules {
             other: *const SurefootPresence,
         ) -> u8,
     >,
+    /// Optional. How players block and push each other. docs/contact.md explains it.
+    pub contact: SurefootContact,
+    /// Optional. How they carry each other. docs/riding.md explains it.
+    pub riding: SurefootRiding,
 }
 
 /// A rule for who is shown to whom.
@@ -201,68 +209,6 @@ pub type SurefootMaySee = Option<
         other: *const SurefootPresence,
     ) -> bool,
 >;
-
-/// The time that all players share, as a field of a state. It begins as zeros, and the servers set it.
-#[repr(C)]
-pub struct SurefootClock {
-    /// Unix time, in ticks of 10 ms. Each step must add 1, and change nothing else here or in the facts.
-    pub now: u64,
-    /// The engine's.
-    pub set_at: u32,
-    /// The engine's.
-    pub updates: u32,
-}
-
-/// Comes before each fact in a state. The player knows that fact while `learned_at && !forgotten_at`.
-#[repr(C)]
-pub struct SurefootFactHead {
-    /// As the API gives it.
-    pub revision: u64,
-    /// 0 if the slot has never had a fact.
-    pub learned_at: u32,
-    /// 0 unless the fact is gone, or far away.
-    pub forgotten_at: u32,
-}
-
-impl SurefootRules {
-    #[inline]
-    fn surroundings(&self) -> Option<SurroundingsLayout> {
-        self.has_clock.then_some(SurroundingsLayout {
-            offset: self.clock_offset as usize,
-            slots: self.fact_slots as usize,
-            fact_bytes: self.fact_bytes as usize,
-            parse_fact: |_| Err("rules in C take a fact as `hex`".into()),
-        })
-    }
-
-    #[inline]
-    fn events(&self) -> Option<EventsLayout> {
-        (self.event_slots > 0).then_some(EventsLayout {
-            offset: self.events_offset as usize,
-            slots: self.event_slots as usize,
-            event_bytes: self.event_bytes as usize,
-            is_hooked: false,
-            to_json: |_| None,
-        })
-    }
-
-    /// Whether the clock, the facts and the events have places of their own in the state.
-    fn check_places(&self) -> Result<(), &'static str> {
-        let world = self.surroundings().map_or(0..0, |it| it.bytes());
-        let events = self.events().map_or(0..0, |it| it.bytes());
-        if self.fact_slots > 0 && !self.has_clock {
-            Err("facts need `has_clock`")
-        } else if !self.fact_bytes.is_multiple_of(8) {
-            Err("`fact_bytes` must be a multiple of 8, or the slots would have padding")
-        } else if world.end.max(events.end) > self.state_bytes as usize {
-            Err("the clock, the facts or the events end beyond `state_bytes`")
-        } else if world.start < events.end && events.start < world.end {
-            Err("the events overlap the clock or the facts")
-        } else {
-            Ok(())
-        }
-    }
-}
 
 /// A table that has been checked, and that C has vouched for.
 pub struct Rules {
@@ -328,10 +274,10 @@ impl Rules {
                 return Err(format!("`{field}` is {size}, but must be from {least} to {most}"));
             }
         }
-        table.check_places()?;
+        table.check_places().and_then(|()| table.check_contact())?;
         let needed = [
             ("spawn", table.spawn.is_some()),
-            ("step", table.step.is_some()),
+            ("step", table.step.is_some() || table.contact().is_some()),
             ("position", table.position.is_some()),
             ("command", table.command.is_some() || table.command_bytes == 0),
         ];
@@ -410,12 +356,7 @@ impl World {
     }
 
     pub fn layout(&self) -> Layout {
-        let SurefootRules { state_bytes, input_bytes, command_bytes, .. } = self.table;
-        Layout {
-            state: state_bytes as u16,
-            input: input_bytes as u16,
-            command: command_bytes as u16,
-        }
+        self.table.layout()
     }
 
     pub fn spawn(&self, session: u64) -> State {

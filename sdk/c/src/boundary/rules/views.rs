@@ -2,7 +2,7 @@
 
 use surefoot_game::{Appearance, DEFAULT_VIEW_RANGE_MM, Outfit, Presence};
 
-use super::{SurefootMaySee, SurefootRules, World, filled, to_read};
+use super::{SurefootBody, SurefootMaySee, SurefootRules, World, filled, to_read};
 use crate::foreign::State;
 
 /// All that a view server knows of a player, or of a figure.
@@ -20,12 +20,16 @@ pub struct SurefootPresence {
     pub visibility: u64,
     /// From `outfit`.
     pub outfit: [u8; 24],
+    /// Whether `contact.body` has said that it is solid.
+    pub has_body: bool,
+    /// From that, or else zeroes.
+    pub body: SurefootBody,
 }
 
 impl From<&Presence> for SurefootPresence {
     #[inline]
     fn from(
-        &Presence { session, tick, position_mm, appearance, outfit, visibility, .. }: &Presence,
+        &Presence { session, tick, position_mm, appearance, outfit, visibility, body }: &Presence,
     ) -> Self {
         SurefootPresence {
             session: session.0,
@@ -34,6 +38,8 @@ impl From<&Presence> for SurefootPresence {
             appearance,
             visibility,
             outfit,
+            has_body: body.is_some(),
+            body: body.unwrap_or_default().into(),
         }
     }
 }
@@ -83,7 +89,7 @@ impl World {
     }
 
     #[inline]
-    fn allows(&self, rule: SurefootMaySee, viewer: &Presence, other: &Presence) -> bool {
+    pub(super) fn allows(&self, rule: SurefootMaySee, viewer: &Presence, other: &Presence) -> bool {
         let Some(may_see) = rule else { return true };
         // SAFETY: the table's terms, and both copies outlive the call.
         unsafe { may_see(self.world, &viewer.into(), &other.into()) }
