@@ -26,8 +26,11 @@ use xshell::{Shell, cmd};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Builds what it needs, starts a cluster with bots, and prints where to play Skyreach.
+    /// Builds what it needs, starts a cluster with bots, and prints where to play.
     Play {
+        /// What to play. It must come before the other flags.
+        #[arg(long, value_enum, default_value = "skyreach")]
+        game: web::Game,
         /// Flags for `surefoot up`, such as --bots 500.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         up_flags: Vec<String>,
@@ -69,7 +72,7 @@ fn main() -> Result<ExitCode> {
     let shell = Shell::new()?;
     shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?);
     match Task::parse() {
-        Task::Play { up_flags } => play::play(&shell, &up_flags),
+        Task::Play { game, up_flags } => play::play(&shell, game, &up_flags),
         Task::TestWeb => web::test(&shell),
         Task::Test(args) => return test::run(&shell, &args),
         Task::Package { directory } => package::run(&shell, &std::path::absolute(directory)?),

@@ -18,7 +18,7 @@ pub const BUILDS: [(&str, &str); 2] = [
         "Bevy plugin",
         "cd sdk/bevy; export CARGO_TARGET_DIR=$SDK/bevy
          cargo fmt --check
-         cargo build --example headless
+         cargo build --example headless --example contact
          cargo clippy --all-targets --features window -- --deny warnings",
     ),
 ];

@@ -1,4 +1,4 @@
-//! Building the page in `web/`, with whichever tools this machine can get, and testing it.
+//! Building the games' pages, with whichever tools this machine can get, and testing them.
 
 use std::path::{Path, PathBuf};
 
@@ -15,11 +15,42 @@ pub fn target_dir(shell: &Shell) -> PathBuf {
     shell.current_dir().join(shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
-/// Fills `web/node_modules`, and builds `web/game.wasm`.
+/// A game that has a page.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Game {
+    /// Run and glide among floating islands.
+    Skyreach,
+    /// Block, push, shove and carry each other.
+    Hockey,
+}
+
+impl Game {
+    /// The page's directory.
+    pub fn page(self) -> &'static str {
+        match self {
+            Game::Skyreach => "web",
+            Game::Hockey => "games/hockey/web",
+        }
+    }
+
+    fn wasm_package(self) -> &'static str {
+        match self {
+            Game::Skyreach => "skyreach-wasm",
+            Game::Hockey => "hockey-client",
+        }
+    }
+}
+
+/// Builds every page.
 pub fn build(shell: &Shell) -> Result<()> {
-    install_modules(shell).context("it needs Node, for three.js")?;
-    let wasm = compile(shell).context("it needs Rust's wasm32 target")?;
-    Ok(shell.copy_file(wasm, "web/game.wasm")?)
+    [Game::Skyreach, Game::Hockey].into_iter().try_for_each(|game| build_page(shell, game))
+}
+
+/// Fills a page's `node_modules`, and builds its `game.wasm`.
+pub fn build_page(shell: &Shell, game: Game) -> Result<()> {
+    install_modules(shell, game.page()).context("it needs Node, for its modules")?;
+    let wasm = compile(shell, game.wasm_package()).context("it needs Rust's wasm32 target")?;
+    Ok(shell.copy_file(wasm, Path::new(game.page()).join("game.wasm"))?)
 }
 
 /// The same bytes as a native build, and play through a kill in Chromium.
@@ -38,17 +69,17 @@ pub fn install_node(shell: &Shell) -> Result<()> {
     }
 }
 
-fn install_modules(shell: &Shell) -> Result<()> {
+fn install_modules(shell: &Shell, page: &str) -> Result<()> {
     install_node(shell)?;
-    if !passes(shell, "npm --prefix web ls") {
-        cmd!(shell, "npm --prefix web ci --no-audit --no-fund").run()?;
+    if !passes(shell, &format!("npm --prefix {page} ls")) {
+        cmd!(shell, "npm --prefix {page} ci --no-audit --no-fund").run()?;
     }
     Ok(())
 }
 
 /// Returns the file that it built.
-fn compile(shell: &Shell) -> Result<PathBuf> {
-    let build = ["build", "--release", "--package", "skyreach-wasm", "--target", WASM];
+fn compile(shell: &Shell, package: &str) -> Result<PathBuf> {
+    let build = ["build", "--release", "--package", package, "--target", WASM];
     let has_target = format!("test -d \"$(rustc --print target-libdir --target {WASM})\"");
     let mut dir = target_dir(shell);
     if passes(shell, &has_target) || cmd!(shell, "rustup target add {WASM}").run().is_ok() {
@@ -58,7 +89,7 @@ fn compile(shell: &Shell) -> Result<PathBuf> {
         dir.push("debian");
         compile_with_debian(shell, &build, &dir)?;
     }
-    Ok(dir.join(WASM).join("release/skyreach_wasm.wasm"))
+    Ok(dir.join(WASM).join(format!("release/{}.wasm", package.replace('-', "_"))))
 }
 
 /// Debian ships a recent compiler and the standard library's source, but no wasm build of it.
