@@ -8,6 +8,7 @@ import { test } from 'node:test';
 
 import { rideTheFerry } from './ferry.js';
 import { firstPort, joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
+import { addContact, blockAPuck } from './solid-pucks.js';
 import { watchTheSweeper } from './sweeper.js';
 
 test('from nothing to a game in a browser, with a second player in sight', async (t) => {
@@ -120,6 +121,18 @@ test('from nothing to a game in a browser, with a second player in sight', async
     cluster = await startCluster(['cargo', 'surefoot', 'play'], { cwd: game, env, world });
     await page.addInitScript(`sessionStorage.session = '${session}'`);
     await isWhereItWas();
+  });
+
+  await t.test("after the tutorial's edits for contact, one puck blocks another", async (t) => {
+    await cluster.stop();
+    t.after(addContact(game));
+    await sh('cargo test --lib', { cwd: game, env });
+    const solid = await startCluster(['cargo', 'surefoot', 'play', '--bots', '0'], { cwd: game, env });
+    try {
+      await blockAPuck(t, browser, solid);
+    } finally {
+      await solid.stop();
+    }
   });
 
   await t.test('a new field without a migration is refused the saved world, and plays in a fresh one, from a file', async (t) => {

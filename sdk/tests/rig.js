@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -49,6 +50,14 @@ export async function streamFigures(t, cluster, figures) {
     if (!answer || answer.status >= 500) servers.push(servers.shift());
     await sleep(100);
   }
+}
+
+/** Puts a player down at `[x, z]`, in millimetres, in a game whose command is those two numbers. */
+export async function put(cluster, session, at) {
+  const hex = Buffer.from(Int32Array.from(at).buffer).toString('hex');
+  const request = { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify({ key: randomUUID(), hex }) };
+  const answer = await fetch(`${cluster.url}play/${session}/command`, request);
+  assert.ok(answer.ok, await answer.text());
 }
 
 const PLAYER = 7;

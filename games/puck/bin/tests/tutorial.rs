@@ -69,8 +69,16 @@ fn a_c_client_plays_the_rust_game_through_a_kill() {
 /// A block of Rust or C names its file after its language, and must be a piece of that file.
 #[test]
 fn the_guides_quote_their_files_exactly() {
-    for guide in ["browser", "engines", "floats", "recipes", "tutorial", "unity-and-bevy", "world"]
-    {
+    for guide in [
+        "browser",
+        "contact",
+        "engines",
+        "floats",
+        "recipes",
+        "tutorial",
+        "unity-and-bevy",
+        "world",
+    ] {
         let text = fs::read_to_string(root().join(format!("docs/{guide}.md"))).unwrap();
         let blocks = text.split("```").skip(1).step_by(2).filter_map(|it| it.split_once('\n'));
         let mut quoted = 0;
