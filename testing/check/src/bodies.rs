@@ -12,7 +12,9 @@ use surefoot_game::{
     DatedOffer, Game, Knowledge, OFFER_LIFE_TICKS, Offers, Tick, WorldTime, WorldUpdate,
 };
 
+use crate::Undecided;
 use crate::search::{Options, Path, Step, find_path};
+use crate::violation::{Objection, Verdict};
 
 /// The most guesses at when an offer that nobody heard became due.
 const MOST_CUTS: usize = 64;
@@ -105,6 +107,23 @@ impl Bodies {
 pub(crate) fn are_marked<G: Game>(game: &G, from: &G::State, to: &G::State) -> bool {
     game.contact()
         .is_some_and(|it| it.touch(bytes_of(from)).marks() != it.touch(bytes_of(to)).marks())
+}
+
+/// Why steps that lack an offer cannot be replayed.
+pub(crate) fn lack_of_offers(has_fillers: bool) -> Undecided {
+    if has_fillers { Undecided::OffersUnsent } else { Undecided::OffersUntold }
+}
+
+/// For a replay between two states that has failed, and that may have lacked offers.
+pub(crate) fn check_unmarked<G: Game>(
+    game: &G,
+    (from, to): (&G::State, &G::State),
+    has_fillers: bool,
+) -> Verdict {
+    match are_marked(game, from, to) {
+        true => Err(Objection::Undecided(lack_of_offers(has_fillers))),
+        false => Ok(()),
+    }
 }
 
 /// [`find_path`], with each guess at what the steps knew. The `ticks` are left with the one that leads there.

@@ -53,7 +53,7 @@ impl<G: Playtest> Chain<G> {
             if self.guess_bodies(game, &mut leg).is_some() {
                 verdicts.push((end, Ok(())));
             } else if !self.may_lack_offers(game, &leg)
-                && leg.unplaced == 0
+                && leg.honest
                 && leg.ticks.iter().all(|it| it.world_updates.is_empty())
             {
                 let detail = format!("no offers that were logged lead here from tick {start}");

@@ -37,6 +37,8 @@ pub(super) enum Part {
     Charger,
     /// The same, for a client that cheats.
     Cheat,
+    /// A cheat who stands against the guards, rests, and runs as it logs in again.
+    Sleeper,
     /// It walks through the doorway with a crowd.
     Walker,
 }
@@ -70,6 +72,10 @@ pub(crate) struct Input {
 impl Part {
     pub fn first_id(self) -> u64 {
         self as u64 * IDS_A_PART
+    }
+
+    pub fn cheats(self) -> bool {
+        matches!(self, Part::Cheat | Part::Sleeper)
     }
 
     pub fn of(session: SessionId) -> Part {
@@ -108,6 +114,7 @@ impl Game for Doorway {
             Part::Bystander => [5_000, 0],
             Part::Charger => [-6_000 - nth / 4 * 1_200, nth % 4 * 1_200 - 1_800],
             Part::Cheat => [-4_000, nth % 8 * 1_200 - 600],
+            Part::Sleeper => [-1_500, 400],
             Part::Walker => [-4_000 - nth % 1_000 / 14 * 1_200, nth % 14 * 1_200 - 7_800],
         };
         let team = u8::from(part == Part::Rover && luck(32) % 3 == 0);
@@ -217,6 +224,7 @@ impl Playtest for Doorway {
             Part::Charger | Part::Cheat if *count % CHARGE_TICKS < CHARGE_TICKS / 3 => {
                 toward([-6_000 + aim[0], 2 * aim[1]], TOP_SPEED)
             }
+            Part::Sleeper => [TOP_SPEED, 0],
             Part::Charger | Part::Cheat => toward([x.max(0) + 2_000, aim[1]], TOP_SPEED),
             Part::Walker if x < WALL_MM => toward([x.max(-1_000) + 1_500, aim[1] * 2 / 3], WALK),
             Part::Walker => toward([x + 3_000, z + z.signum() * 1_000], WALK),

@@ -74,6 +74,7 @@ impl Scene {
                     (Part::Bystander, 1),
                     (Part::Charger, rng.within(0..=10)),
                     (Part::Cheat, cheats),
+                    (Part::Sleeper, rng.within(0..=1)),
                 ]
             }
             _ => vec![(Part::Walker, 200)],
@@ -105,19 +106,19 @@ fn population(part: Part, share: f64, rng: &mut Rng) -> Population {
     use Behaviour::*;
     let join_s = if matches!(part, Part::Guard | Part::Walker) { 0.0 } else { OTHERS_JOIN_S };
     let cheat = rng.one_of([HoldThenDump, HoldThenDump, FastClock, ExtremeFields, Equivocate]);
-    // One who has rested beside a guard must not pass before a view server has found it again.
-    let returns = matches!(part, Part::Charger | Part::Cheat) && rng.chance(0.4);
+    let is_sleeper = part == Part::Sleeper;
+    let returns = is_sleeper || matches!(part, Part::Charger | Part::Cheat) && rng.chance(0.4);
     Population {
         leave_s: returns.then_some(Span::between(3.0, 5.0)),
         rejoin_after_s: returns.then_some(Span::between(1.2, 3.0)),
         name: format!("{part:?}"),
         share,
-        network: "far".into(),
+        network: if is_sleeper { "clean" } else { "far" }.into(),
         ids: Ids::Sequential,
         id_start: Some(part.first_id()),
         join_s: Span::between(join_s, join_s + 0.2),
-        honest: part != Part::Cheat,
-        behaviour: (part == Part::Cheat).then_some(cheat),
+        honest: !part.cheats(),
+        behaviour: part.cheats().then_some(if is_sleeper { FastClock } else { cheat }),
         hold_s: Span::between(0.2, 0.6),
         every_s: Span::between(0.6, 1.0),
         ..Population::default()
@@ -148,15 +149,16 @@ impl Tracks {
         let held_until = guards.filter_map(|(_, track)| track.keys().last()).min().copied();
         for (session, track) in self.0.iter().filter(|_| scene == Scene::Wall) {
             let part = Part::of(*session);
-            let Some(kind) = [Part::Charger, Part::Cheat].iter().position(|it| *it == part) else {
+            if part != Part::Charger && !part.cheats() {
                 continue;
-            };
+            }
             let (first, until) =
                 (track.keys().next().copied().unwrap_or(0), held_until.unwrap_or(0));
             let played = play_ticks.min(until.saturating_sub(first));
-            figures.charges[kind] += played / CHARGE_TICKS;
+            figures.charges[usize::from(part.cheats())] +=
+                if part == Part::Sleeper { 1 } else { played / CHARGE_TICKS };
             match track.range(..until).find(|(_, at)| at[0] > WALL_MM) {
-                Some(_) if part == Part::Cheat && !is_calm => figures.cheats_through += 1,
+                Some(_) if part.cheats() && !is_calm => figures.cheats_through += 1,
                 Some((time, _)) => {
                     return Err(format!("{part:?} {session} passed the guards at {time}"));
                 }

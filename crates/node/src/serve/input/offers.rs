@@ -94,7 +94,7 @@ pub(in crate::serve) fn fence_in<G: Game>(serving: &mut Serving<G>, slot: Slot) 
     }
 }
 
-/// Repeats the session's newest offer, if that is due. A new leader cannot tell whether it was ever sent.
+/// Repeats the session's newest offer, if that is due.
 pub(super) fn repeat<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let (game, session) = (&serving.cx.env.game, serving.session(slot));
     let Some((contact, world)) = game.contact().zip(game.surroundings()) else { return };

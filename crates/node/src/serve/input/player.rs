@@ -1,7 +1,7 @@
 //! One player, borrowed with all that its steps and its reply touch.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, Game, WorldTime};
+use surefoot_game::{Blocks, Game, Time, WorldTime};
 use surefoot_wire::Epoch;
 use surefoot_wire::notice::Notice;
 use surefoot_wire::steps::{self, Code};
@@ -13,6 +13,9 @@ use crate::incident::{Call, Incident};
 use crate::replica::local::Stepper;
 use crate::serve::local_session::LocalSession;
 use crate::trace::is_traced;
+
+/// So many come while a leader waits for a commit, or has yet to notice that none will come.
+const MOST_UNSENT_OFFERS: usize = 3;
 
 pub(in crate::serve) struct Player<'a, G: Game> {
     pub stepper: Stepper<'a, G>,
@@ -72,8 +75,19 @@ impl<G: Game> Player<'_, G> {
         }
     }
 
-    /// It leaves once it is committed, so no input can name an offer that a successor lacks.
+    /// Sends an offer. A new leader's first goes with the few before it, which the last leader may have
+    /// saved and stepped by, and never sent.
     pub fn send_offer(&mut self, date: WorldTime) {
+        if self.local.offer_sent_at == Time(0) {
+            let earlier = self.stepper.session.offers.all().iter().rev().map(|it| it.date);
+            let earlier = Vec::from_iter(earlier.filter(|it| *it < date).take(MOST_UNSENT_OFFERS));
+            earlier.into_iter().rev().for_each(|it| self.send_one_offer(it));
+        }
+        self.send_one_offer(date);
+    }
+
+    /// It leaves once it is committed, so no input can name an offer that a successor lacks.
+    fn send_one_offer(&mut self, date: WorldTime) {
         let Player { stepper, local, pending, cx, .. } = self;
         let session = &*stepper.session;
         if let Some((to, dated)) = session.connection.zip(session.offers.get(date)) {
