@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use surefoot_game::Time;
-use surefoot_wire::bundle::{CONNECTION_ID_LIMIT, ConnectionId, SHORT_ID_LIMIT};
+use surefoot_wire::bundle::{CONNECTION_ID_LIMIT, ConnectionId, ID_LIMITS};
 use surefoot_wire::{Entropy, Kind};
 
 use crate::Limits;
@@ -141,11 +141,11 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             self.by_address.remove(&holder.address);
             self.holders.remove(oldest);
         }
-        // At random, so that a server which still uses a connection ID from before a restart is
-        // unlikely to name anyone. `Limits::check` keeps most connection IDs free. Low IDs take
+        // At random, so that a server which still uses a connection ID from before a restart more
+        // likely names nobody. `Limits::check` keeps most connection IDs free. Low IDs take
         // fewer bytes, so they are preferred while most of them are free too.
-        let has_few = self.holders.len() < SHORT_ID_LIMIT as usize / 8;
-        let limit = if has_few { SHORT_ID_LIMIT } else { CONNECTION_ID_LIMIT };
+        let is_half_free = |limit: &u32| self.holders.len() < *limit as usize / 2;
+        let limit = ID_LIMITS.into_iter().find(is_half_free).unwrap_or(CONNECTION_ID_LIMIT);
         let connection_id = loop {
             let drawn = ConnectionId::new(self.entropy.below(limit.into()) as u32);
             if let Some(free) = drawn.filter(|it| self.holders.has_room_for(*it)) {

@@ -81,6 +81,21 @@ proptest! {
     }
 
     #[test]
+    fn a_label_is_short_for_a_low_id_and_a_length_near_the_last(
+        parcels in vec((prop_oneof![0..1u32 << 14, 0..1u32 << 17], vec(any::<u8>(), 8..15)), 1..60),
+    ) {
+        let (mut bytes, mut last_len) = (OVERHEAD_BYTES - 3, 0usize);
+        for (id, packet) in &parcels {
+            let is_near = std::mem::replace(&mut last_len, packet.len()).abs_diff(packet.len()) <= 1;
+            let is_long = packet.len() < 11 || *id >= 1 << 16;
+            bytes += packet.len() + if is_long { 5 } else { 3 - usize::from(is_near && *id < 1 << 14) };
+        }
+        let bundle = bundles(Shape::default(), &parcels).remove(0);
+        prop_assert_eq!(bundle.len(), bytes);
+        prop_assert_eq!(open(&mut Unbundler::new(Direction::Up, keyring(&[1])), &bundle), Ok(parcels));
+    }
+
+    #[test]
     fn in_any_order_each_opens_exactly_once(order in vec(0..100usize, 0..300)) {
         let (all, mut unbundler) = (numbered(100), Unbundler::new(Direction::Up, keyring(&[1])));
         for (nth, index) in order.iter().enumerate() {

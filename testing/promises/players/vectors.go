@@ -75,7 +75,7 @@ func checkPackets(v map[string][]byte, expect Expect) {
 
 	relays, bundle := deriveKey("surefoot 1 relays", bytes.Repeat([]byte{0x11}, 32)), v["bundle"]
 	expect("bundle", open(relays[:16], pack(bundle[:15], uint8(0)), bundle, 15)[4:],
-		pack(pack(uint32(64 + 16 - 11))[:3], []byte("the first packet"), pack(uint64(6<<27 + 2_000_000*64 + 63))[:5], []byte("second")))
+		pack(pack(uint32(256 + (16-11)*4 + 3))[:3], []byte("the first packet"), pack(uint64(6<<29 + 2_000_000*256 + 255))[:5], []byte("second")))
 }
 
 func checkViews(v map[string][]byte, expect Expect) {

@@ -12,7 +12,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 pub use bundler::Bundler;
-pub use label::{CONNECTION_ID_LIMIT, LABEL_BYTES, SHORT_ID_LIMIT};
+pub use label::{CONNECTION_ID_LIMIT, ID_LIMITS, LABEL_BYTES};
 pub use unbundler::{Contents, Unbundler, Unopened};
 
 use crate::{Keyring, Kind, Secret, TAG_BYTES};
@@ -29,7 +29,8 @@ pub const DEFAULT_MTU: u16 = 1_460;
 /// The headers of IPv6 and UDP. Those of IPv4 are smaller.
 const IP_AND_UDP_BYTES: u16 = 48;
 /// What a bundle adds to a small packet that travels alone.
-pub const OVERHEAD_BYTES: usize = HEADER_BYTES + SHAPE_BYTES + LABEL_BYTES + TAG_BYTES;
+pub const OVERHEAD_BYTES: usize =
+    HEADER_BYTES + SHAPE_BYTES + label::MEDIUM_LABEL_BYTES + TAG_BYTES;
 
 /// The kind, the key's ID, the stream and the number.
 const HEADER_BYTES: usize = 1 + 2 + 8 + 4;

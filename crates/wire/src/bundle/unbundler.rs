@@ -37,6 +37,7 @@ pub struct Contents<'a> {
     /// How its sender cuts bundles.
     pub shape: Shape,
     rest: &'a mut [u8],
+    last_len: usize,
 }
 
 #[derive(Default)]
@@ -70,7 +71,7 @@ impl Unbundler {
         let shape = Shape { bytes: body.u16()?, wait_us: body.u16()? };
         let (shape, len) = (shape.check().map_err(|_| Rejected::Malformed)?, body.rest().len());
         self.admit(now, stream, number).ok_or(Unopened::Replayed)?;
-        Ok(Contents { shape, rest: &mut bundle[HEADER_BYTES + SHAPE_BYTES..][..len] })
+        Ok(Contents { shape, rest: &mut bundle[HEADER_BYTES + SHAPE_BYTES..][..len], last_len: 0 })
     }
 
     fn admit(&mut self, now: Time, stream: u64, number: u32) -> Option<()> {
@@ -100,11 +101,9 @@ impl<'a> Iterator for Contents<'a> {
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let parcels = std::mem::take(&mut self.rest);
-        let mut reader = Reader::new(parcels);
-        let (connection_id, len) = label::read(&mut reader)?;
-        let start = parcels.len() - reader.rest().len();
+        let (connection_id, len, start) = label::read(parcels, self.last_len)?;
         let (packet, rest) = parcels[start..].split_at_mut_checked(len)?;
-        self.rest = rest;
+        (self.rest, self.last_len) = (rest, len);
         Some((ConnectionId::new(connection_id), packet))
     }
 }
