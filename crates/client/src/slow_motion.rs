@@ -1,4 +1,4 @@
-//! What a client sends while its owner has slowed the players' time.
+//! What a client sends while its owner has slowed the players' time, or is stalled behind a full link.
 //!
 //! The owner is short of CPU or network, so what a client sends must fall in proportion to the rate,
 //! whatever else goes wrong. It sends one packet for every four ticks of the slowed time, and that has
@@ -14,6 +14,8 @@ use crate::repeats::{MOST_REPEATED_BYTES, REWIND_AGAIN_AFTER};
 
 /// The longest wait between packets. An owner's change of the rate takes about as long to be heard.
 const LONGEST_GAP: Duration = Duration::from_millis(320);
+/// The wait between packets while an owner whose time passes at the full rate is stalled.
+const GAP_IN_A_STALL: Duration = Duration::from_millis(160);
 /// A backlog leaves so much faster than inputs are made.
 const CATCH_UP: f64 = 1.5;
 /// A silence counts only once it has lasted so much longer than at the full rate. Behind an overloaded
@@ -36,7 +38,8 @@ pub(crate) struct SlowMotion {
 
 /// The time until the next packet. A stall makes all clients send at once, and this spreads them out again.
 pub(crate) fn draw_gap(rate: TimeRate, entropy: &mut Entropy) -> Duration {
-    gap(rate) * (85 + entropy.below(31) as u32) / 100
+    (if rate.is_slow() { gap(rate) } else { GAP_IN_A_STALL }) * (85 + entropy.below(31) as u32)
+        / 100
 }
 
 /// The mean time between two packets.

@@ -162,8 +162,9 @@ pub enum Answer {
     Refused { why: Refusal, retry_after: Duration },
     /// The login that the request resumes has been ended, and its notice was missed.
     Dismissed(Dismissal),
-    /// The leader has the request, and is waiting for room or for the store. Go on asking it.
-    Deferred { shard: ShardId },
+    /// The leader has the request, and is waiting for room or for the store. Go on asking it, but not
+    /// within `retry_after`.
+    Deferred { shard: ShardId, retry_after: Duration },
 }
 
 /// A refusal from a server that could not open the token, and so cannot encrypt its answer.
@@ -380,9 +381,10 @@ impl Answer {
                     out.put_u32(retry_after.as_millis() as u32);
                 }
                 Answer::Dismissed(why) => out.put(&[5, *why as u8]),
-                Answer::Deferred { shard } => {
+                Answer::Deferred { shard, retry_after } => {
                     out.put_u8(6);
                     out.put_u16(shard.0);
+                    out.put_u16(retry_after.as_millis() as u16);
                 }
             }
         });
@@ -410,7 +412,10 @@ impl Answer {
                 retry_after: Duration::from_millis(body.u32()?.into()),
             },
             5 => Answer::Dismissed(Dismissal::read(body)?),
-            6 => Answer::Deferred { shard: ShardId(body.u16()?) },
+            6 => Answer::Deferred {
+                shard: ShardId(body.u16()?),
+                retry_after: Duration::from_millis(body.u16()?.into()),
+            },
             _ => return Err(Rejected::Malformed),
         };
         Ok((echo, answer))

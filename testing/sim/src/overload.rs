@@ -12,6 +12,7 @@ use clap::ValueEnum;
 use surefoot_game::{Playtest, TICK};
 use surefoot_load::scenario::{Population, Span};
 use surefoot_load::{Report, Scenario};
+use surefoot_node::counters::Count;
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Admit;
 
@@ -25,6 +26,8 @@ const LEAST_SERVED: f64 = 0.8;
 /// The controller has so many seconds to find what fits, and T8 gives it these to forget a shortage.
 const FOUND_WITHIN_S: usize = 5;
 const FORGOTTEN_WITHIN_S: usize = 5;
+/// Nobody joins or leaves during a cut but the few players whom the backend deletes, and they may get so many.
+const FILLERS_OF_LOGINS: u64 = 100;
 const ON_TIME_SHARE: f64 = 0.99;
 /// Admission can see a link's limit only once it is passed, so the first players lose a little.
 /// T5 asks for 99%, which is not met on a full link.
@@ -101,6 +104,10 @@ pub(crate) struct Overload {
     /// Whether queues, policers and quotas are of the kind that lets a long burst through.
     is_deep: bool,
     is_limited: bool,
+    /// The fillers that all workers had made when the limit was set.
+    fillers_before: u64,
+    /// Those that they have made since, until the shortage should be forgotten.
+    fillers: u64,
 }
 
 /// What a cluster achieved in an overload.
@@ -116,6 +123,7 @@ pub struct Throughput {
     ended_s: usize,
     /// The share on time of those who played before the crowd came.
     first_on_time: f64,
+    fillers: u64,
 }
 
 impl Overload {
@@ -127,6 +135,8 @@ impl Overload {
             times: times.unwrap_or(rng.within(2..=6)),
             is_deep: rng.chance(0.5),
             is_limited: false,
+            fillers_before: 0,
+            fillers: 0,
         };
         let servers = fixed.servers.unwrap_or(4);
         let shortage =
@@ -253,6 +263,13 @@ impl<G: Playtest> World<G> {
             return;
         };
         let (second, times) = ((self.now - players.started_at).as_secs() as usize, overload.times);
+        let threads = self.servers.iter().flat_map(|it| &it.process).flat_map(|it| &it.threads);
+        let fillers: u64 = threads.map(|it| it.worker.counters().counts[Count::Fillers]).sum();
+        if second < LIMITED_FROM_S {
+            overload.fillers_before = fillers;
+        } else if second < overload.judged_s().end + FORGOTTEN_WITHIN_S {
+            overload.fillers = fillers.saturating_sub(overload.fillers_before);
+        }
         let is_cut = overload.onset == Onset::Cut;
         let until = match overload.onset {
             Onset::Crowd => usize::MAX,
@@ -295,6 +312,7 @@ impl<G: Playtest> World<G> {
             judged: overload.judged_s(),
             ended_s: overload.judged_s().end,
             first_on_time: report.populations["first"].on_time_share,
+            fillers: overload.fillers,
         };
         let later = found.ended_s + FORGOTTEN_WITHIN_S;
         if overload.onset == Onset::Dip {
@@ -309,6 +327,8 @@ impl<G: Playtest> World<G> {
             }
         } else if found.least() < LEAST_SERVED {
             self.breach("T8", format!("one second had {:.2} of capacity", found.least()));
+        } else if overload.onset == Onset::Cut && overload.fillers > FILLERS_OF_LOGINS {
+            self.breach("T8", format!("{} steps were fillers", overload.fillers));
         } else if found.on_time[later].min(found.made[later] * capacity / first) < ON_TIME_SHARE {
             self.breach("T8", format!("play was not on time again in second {later}"));
         }
@@ -338,6 +358,7 @@ impl fmt::Display for Throughput {
             mean(&self.applied),
             self.least()
         )?;
+        write!(f, "{} fillers; ", self.fillers)?;
         write!(f, "made {:.2}; ", mean(&self.made))?;
         write!(f, "first players {:.1}% on time; ", 100.0 * self.first_on_time)?;
         write!(f, "recovered in {} s\nby the second:", self.recovery_s())?;

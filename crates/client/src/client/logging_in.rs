@@ -157,7 +157,7 @@ impl<G: Game> Client<G> {
                 }
                 connection.repeats.input_bytes = size_of::<G::Input>() as u64;
                 connection.repeats.is_slowed = self.round_trip.skipped_ticks > 0;
-                connection.set_rate(self.round_trip.rate);
+                connection.set_rate(self.round_trip.rate, self.round_trip.is_in_slow_motion());
                 self.connection = Some(connection);
                 self.drop_login();
                 on_event(Event::Joined);

@@ -168,12 +168,12 @@ impl<G: Game> Client<G> {
     #[inline]
     pub(super) fn note_state(&mut self, now: Time, reply: &Reply) {
         self.round_trip.skipped_ticks = reply.account.skipped_ticks;
-        if reply.account.rate.is_slow() || self.round_trip.rate.is_slow() {
+        if reply.account.rate.is_slow() || self.round_trip.is_in_slow_motion() {
             let (account, round_trip) = (&reply.account, self.round_trip.least());
             let predicted = self.prediction.as_ref().map(Prediction::predicted_tick);
             self.follow_rate(
                 now,
-                account.rate,
+                (account.rate, false),
                 predicted.map(|it| expected_spare(account, it, round_trip)),
             );
         }
@@ -187,23 +187,25 @@ impl<G: Game> Client<G> {
         self.drop_needless_login();
     }
 
-    /// The owner has slowed its players' time, and has no state to say so in.
+    /// The owner is overloaded, and has no state to say so in.
     #[cold]
     pub(super) fn note_stall(&mut self, now: Time, rate: TimeRate, order: (Epoch, u32)) {
         if self.connection.as_mut().is_some_and(|it| it.stall_heard(now, rate, order)) {
             self.round_trip.skipped_ticks = MAX_SEND_EVERY - 1;
-            self.follow_rate(now, rate, None);
+            self.follow_rate(now, (rate, true), None);
             if self.connection.as_ref().is_some_and(|it| !it.seems_closed(now)) {
                 self.drop_needless_login();
+                self.login.iter_mut().for_each(|it| it.put_off(now, slow_motion::PATIENCE));
             }
         }
     }
 
     #[cold]
-    fn follow_rate(&mut self, now: Time, rate: TimeRate, spare: Option<i32>) {
+    fn follow_rate(&mut self, now: Time, (rate, is_stalled): (TimeRate, bool), spare: Option<i32>) {
+        let gap = slow_motion::draw_gap(rate, &mut self.entropy).subsec_nanos();
         self.round_trip.rate = rate;
-        self.round_trip.slow_gap_ns = slow_motion::draw_gap(rate, &mut self.entropy).subsec_nanos();
-        self.connection.iter_mut().for_each(|it| it.set_rate(rate));
+        self.round_trip.slow_gap_ns = if rate.is_slow() || is_stalled { gap } else { 0 };
+        self.connection.iter_mut().for_each(|it| it.set_rate(rate, is_stalled));
         self.pace.follow_rate(now, rate, spare);
     }
 

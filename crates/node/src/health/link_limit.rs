@@ -3,7 +3,7 @@
 //! A link gives no sign of its size until it is full. So the worker remembers the load at which the
 //! link last filled, but only if more players filled it. A link that fills under a steady load has
 //! a fault, which says nothing of the room that there will be once it is over. A fault can
-//! also begin while players join, so a limit is remembered for long only once it has been met twice.
+//! also begin while players join, so a limit is forgotten as soon as the link has been clear for a while.
 //!
 //! By then some players too many are in, and nobody is sent out again. A level that fell whenever the
 //! queue was empty would make them all late by turns, so it is held where inputs are still on time.
@@ -14,7 +14,7 @@ use surefoot_game::Time;
 
 use crate::gossip::ClusterView;
 use crate::time::interval::Interval;
-use crate::tuning::{LINK_LIMIT_MEMORY, REFUSING_LEVEL, TARGET_DELAY, TIMELY_LEVEL, TOP_LEVEL};
+use crate::tuning::{REFUSING_LEVEL, TARGET_DELAY, TIMELY_LEVEL, TOP_LEVEL};
 
 /// The players count as having grown if they are this many times as many as one or two of these periods ago.
 const GROWTH: f64 = 1.02;
@@ -23,8 +23,11 @@ const GROWTH_PERIOD: Duration = Duration::from_millis(500);
 const REFILLS_WITHIN: Duration = Duration::from_secs(10);
 /// A link that is too narrow is full again within this. One that only held packets up for a moment is not.
 const RELAPSES_WITHIN: Duration = Duration::from_secs(3);
-/// A limit that has been met only once is dropped when the link has been clear for this long.
+/// A limit is dropped when the link has been clear for this long.
 const DOUBTED_AFTER: Duration = Duration::from_secs(2);
+/// A policer's burst hides its limit until far too many are in. So that limit first grows, by so much in each interval.
+const POLICER_DOUBTED_AFTER: Duration = Duration::from_secs(10);
+const POLICER_GROWTH: f32 = 1.009;
 /// A try ends as soon as it makes this much of a queue, before any input is late.
 const FILLING_DELAY: Duration = Duration::from_millis(2);
 /// These count intervals. A new level takes so many to reach the clients and to empty the queue.
@@ -35,6 +38,8 @@ const LATER_HOLD: u32 = 70;
 /// Each try makes some inputs late, and after so many failures the cause is no passing fault.
 const QUICK_TRIES: u32 = 6;
 const LAST_HOLD: u32 = 300;
+/// A hold ends at once if no more than this share of the players is left.
+const THINNED: f64 = 0.9;
 /// A try lowers the level by one in so many, so that it overruns the link only a little.
 const TRY_STEP: u32 = 5;
 
@@ -49,11 +54,10 @@ pub(crate) struct FleetLoad {
 
 #[derive(Default)]
 pub(super) struct LinkLimit {
-    /// The sessions of the mean worker when the link last filled, and until when that is remembered.
-    known: Option<(u32, Time)>,
-    /// Until when a limit that is found counts as met twice, and whether the known one does.
-    dropped_until: Time,
-    is_confirmed: bool,
+    /// The sessions of the mean worker when the link last filled.
+    known: Option<f32>,
+    /// Whether a policer set that.
+    is_policed: bool,
     /// Until when it must fill again, for more players to be taken as the cause.
     suspected_until: Time,
     /// When it last was anything but clear.
@@ -84,7 +88,7 @@ impl FleetLoad {
 
 impl LinkLimit {
     pub fn sessions(&self) -> Option<u32> {
-        self.known.map(|(sessions, _)| sessions)
+        self.known.map(|it| it as u32)
     }
 
     /// The level that follows `level`, after an interval in which datagrams queued for `delay`, or a policer
@@ -115,6 +119,8 @@ impl LinkLimit {
                 _ => LAST_HOLD,
             };
             self.failed_tries += 1;
+        } else if self.filled.is_some_and(|(then, _)| load.per_shard < THINNED * then) {
+            self.hold = self.hold.min(SETTLES_WITHIN);
         }
         let is_tried = self.clear_for >= self.hold && self.clear_for.is_multiple_of(TRY_STEP);
         match level {
@@ -128,14 +134,10 @@ impl LinkLimit {
         let last = self.filled.replace((load.per_shard, now));
         let last = last.filter(|(_, at)| now - *at < REFILLS_WITHIN).map_or(f64::MAX, |it| it.0);
         let has_grown = load.per_shard > GROWTH * self.earlier[1].min(last);
-        let is_relapse = self.clear_for > 0 && now < self.suspected_until
-            || has_grown && now < self.dropped_until;
+        let is_relapse = self.clear_for > 0 && now < self.suspected_until;
         if self.known.is_some() || is_relapse || has_grown && is_overrun {
-            // A policer's burst hides its limit until twice too many are in, so that is not tried twice.
-            self.is_confirmed =
-                is_overrun || self.known.map_or(now < self.dropped_until, |_| self.is_confirmed);
-            let sessions = load.per_worker.min(self.sessions().unwrap_or(u32::MAX));
-            self.known = Some((sessions, now + LINK_LIMIT_MEMORY));
+            self.is_policed = is_overrun;
+            self.known = Some(self.known.unwrap_or(f32::MAX).min(load.per_worker as f32));
         } else if has_grown {
             self.suspected_until = now + RELAPSES_WITHIN;
         }
@@ -149,11 +151,8 @@ impl LinkLimit {
         }
         let is_clear = is_clear && load.is_calm;
         self.unclear_at = if is_clear { self.unclear_at } else { now };
-        self.known
-            .take_if(|(sessions, until)| now > *until || is_clear && load.per_worker >= *sessions);
-        let is_doubted = !self.is_confirmed && now - self.unclear_at > DOUBTED_AFTER;
-        if let Some((_, until)) = self.known.take_if(|_| is_doubted) {
-            self.dropped_until = until;
-        }
+        let kept_for = if self.is_policed { POLICER_DOUBTED_AFTER } else { DOUBTED_AFTER };
+        let growth = if is_clear && self.is_policed { POLICER_GROWTH } else { 1.0 };
+        self.known = self.known.filter(|_| now - self.unclear_at <= kept_for).map(|it| growth * it);
     }
 }

@@ -6,7 +6,13 @@ use std::time::Duration;
 use surefoot_game::TICK;
 use surefoot_wire::Slot;
 
-use crate::tuning::{LEVELS_PER_TICK, REFUSING_LEVEL, TOP_LEVEL};
+use crate::tuning::{
+    LEVELS_PER_TICK, LONGEST_DATAGRAM_WAIT, REFUSING_LEVEL, TIMELY_LEVEL, TOP_LEVEL,
+};
+
+/// On a full link, an interval begins so many logins for each session that it serves, and so many if it
+/// is congested. A login has the bytes of about 50 inputs.
+const LOGINS_PER_SESSION: [f32; 2] = [1.0 / 16.0, 1.0 / 64.0];
 
 /// How much a worker lacks of one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +32,8 @@ pub(crate) struct Pressure {
     pub level: u8,
     /// The share of its players' time that it cannot afford even at the top level.
     pub excess: f32,
+    /// Whether a queue stood in this very interval, or a policer was overrun.
+    pub is_congested: bool,
     /// How many sessions have filled its network, if more players have lately done that.
     pub link_limit: Option<u32>,
     pub cpu: Strain,
@@ -48,8 +56,14 @@ pub(crate) struct Reactions {
     /// Whether it keeps a follower that takes nothing in, and waits longer for a peer that is silent.
     /// Its own link is the likelier cause, and a new replica's snapshot would have to cross that too.
     pub excuses_peers: bool,
-    /// Whether a few bytes for a peer wait for the next tick, so that they share a datagram with more.
-    pub fills_datagrams: bool,
+    /// Whether a shard that cannot save tells its clients to send next to nothing, so that the log gets through.
+    pub hushes_clients: bool,
+    /// How many logins it begins in an interval, for each of its sessions, if that is limited. Each logs a whole state.
+    pub logins_per_session: Option<f32>,
+    /// For how long a few bytes for a peer may wait, so that they share a datagram with more.
+    pub small_datagrams_wait: Duration,
+    /// Whether it tells its peers that their logs are crowding its players out.
+    pub warns_peers: bool,
     /// Whether a follower behind a full link may be skipped. A snapshot is larger than a slowed log.
     pub may_skip_followers: bool,
     /// Whether a policer that drops nothing is still believed in. The level is being held so that it does not.
@@ -61,7 +75,9 @@ pub(crate) struct Reactions {
 impl Pressure {
     /// The table.
     pub fn reactions(self) -> Reactions {
-        let Pressure { level, excess, cpu, network, link_limit } = self;
+        let Pressure { level, excess, cpu, network, link_limit, is_congested } = self;
+        let is_link_overrun = network == Strain::Short && level == TOP_LEVEL;
+        let sheds_for_network = network == Strain::Short && excess > 0.0;
         Reactions {
             slowdown: level.saturating_sub(REFUSING_LEVEL),
             playing_share: 1.0 - excess,
@@ -69,8 +85,15 @@ impl Pressure {
             // A shortage of CPU does not count: without those bytes, a lossy link would stop its players.
             may_send_more: network == Strain::None,
             blames_own_links: network == Strain::Short,
-            excuses_peers: network == Strain::Short && level == TOP_LEVEL,
-            fills_datagrams: network == Strain::Short && excess > 0.0,
+            excuses_peers: is_link_overrun,
+            hushes_clients: excess > 0.0 || is_link_overrun,
+            logins_per_session: (network == Strain::Short && level > TIMELY_LEVEL)
+                .then_some((1.0 - excess) * LOGINS_PER_SESSION[usize::from(is_congested)]),
+            small_datagrams_wait: match sheds_for_network {
+                true => TICK.mul_f32(0.4 / (1.0 - excess)).clamp(TICK, LONGEST_DATAGRAM_WAIT),
+                false => Duration::ZERO,
+            },
+            warns_peers: sheds_for_network,
             may_skip_followers: excess == 0.0,
             spares_policer: link_limit.is_some() && level > REFUSING_LEVEL,
             awaits_spare_time: level == 0,

@@ -13,9 +13,16 @@ use crate::tuning::{INTERVAL, LEAST_PLAYING_PERCENT, TOP_LEVEL};
 /// less, because clients who wait add to its load.
 const BEHIND_S: f32 = 1.4;
 const BEHIND_WHEN_CHOKED_S: f32 = 0.7;
-const CHOKED_BELOW: f32 = 0.42;
+pub(super) const CHOKED_BELOW: f32 = 0.42;
 /// A shortage of CPU has no swings of loss and repair, which leave players behind for a while.
 const BEHIND_FOR_CPU_S: f32 = 1.0;
+/// Shedding begins sooner if more than one player in so many is about to get fillers.
+const NEAR_FILLERS_ONE_IN: u32 = 16;
+/// Mild and severe congestion cut the share to no less than this of itself at once. Little may be served only
+/// because clients withhold their inputs.
+const DEEPEST_CUT: [f32; 2] = [0.75, 0.6];
+/// Workers that share a link would keep any ratio of shares, if those grew only in proportion. So this is added.
+const EVEN_GROWTH: f32 = 0.002;
 /// What is served is averaged over about so many intervals.
 const MEMORY: f32 = 8.0;
 /// For so many intervals after shedding has ended, severe congestion brings it back at once.
@@ -39,8 +46,13 @@ pub(super) struct Evidence {
     pub level: u8,
     pub congestion: Congestion,
     pub blames_network: bool,
+    /// Whether its log fills the link of a peer that has slowed time.
+    pub crowds_a_peer: bool,
     /// The share of its players' time for which inputs were applied.
     pub served: f32,
+    /// How many play, and how many of them are about to get fillers.
+    pub playing: u32,
+    pub near_fillers: u32,
 }
 
 #[derive(Default)]
@@ -52,6 +64,7 @@ pub(super) struct Shedding {
     /// The share of its players' time that it has lately served, and how much that was of what it meant to.
     served: f32,
     achieved: f32,
+    playing: u32,
     /// The share at which congestion last began.
     ceiling: f32,
     /// These all count intervals: without congestion, above the ceiling, and of cuts that have not ended it.
@@ -68,7 +81,14 @@ impl Shedding {
     }
 
     pub fn end_interval(&mut self, seen: Evidence) {
-        let share = 1.0 - self.excess;
+        // What fits is a number of inputs, however many players share it.
+        let before = std::mem::replace(&mut self.playing, seen.playing);
+        let scale = match self.is_on() && before > 0 {
+            true => (before as f32 / seen.playing.max(1) as f32).clamp(0.5, 2.0),
+            false => 1.0,
+        };
+        (self.served, self.ceiling) = (scale * self.served, scale * self.ceiling);
+        let share = (scale * (1.0 - self.excess)).min(1.0);
         self.served += (seen.served.min(1.0) - self.served) / MEMORY;
         self.achieved += ((seen.served / share).min(2.0) - self.achieved) / MEMORY;
         let share = if self.is_on() { self.steer(share, seen) } else { self.begin(seen) };
@@ -91,11 +111,18 @@ impl Shedding {
             self.ceiling.max(0.7 * self.served).min(0.9)
         } else if seen.level == TOP_LEVEL
             && seen.congestion > Congestion::None
-            && self.behind_s > patience
+            && (self.behind_s > patience || seen.near_fillers > seen.playing / NEAR_FILLERS_ONE_IN)
         {
             self.ceiling = (0.8 * self.served).clamp(0.2, 0.7);
             // The log that has piled up must cross the link first.
             if is_severe && seen.blames_network { self.ceiling / 2.0 } else { self.ceiling }
+        } else if seen.level == TOP_LEVEL
+            && seen.crowds_a_peer
+            && seen.congestion > Congestion::None
+        {
+            // It gets by only because that peer's players do without.
+            self.ceiling = 0.9;
+            self.ceiling
         } else {
             return 1.0;
         };
@@ -104,7 +131,8 @@ impl Shedding {
     }
 
     fn steer(&mut self, share: f32, seen: Evidence) -> f32 {
-        let congestion = seen.congestion;
+        let of_peer = if seen.crowds_a_peer { Congestion::Mild } else { Congestion::None };
+        let congestion = seen.congestion.max(of_peer);
         let is_served = self.achieved > 0.9;
         self.futile_for = match congestion {
             Congestion::None => 0,
@@ -116,12 +144,19 @@ impl Shedding {
         // Clients work off a backlog on top of their share. To cut far below what is served would
         // only leave the resource idle once they have.
         let (cut, least_of_served) = match congestion {
+            // A stall has hushed the clients, so the share is not what fills the link.
+            Congestion::Mild | Congestion::Severe
+                if seen.blames_network && seen.served < share / 2.0 && self.clear_for < 3 =>
+            {
+                (0.99, 0.0)
+            }
             Congestion::Mild if !is_futile => (0.97, 0.75),
             Congestion::Severe if !is_futile => (0.9, 0.6),
-            _ => return share * (1.0 + self.growth(share)),
+            _ => return share * (1.0 + self.growth(share)) + EVEN_GROWTH,
         };
         let is_onset = std::mem::take(&mut self.clear_for) >= 3;
-        let share = if is_onset { share.min(self.served) } else { share };
+        let deepest = DEEPEST_CUT[usize::from(congestion == Congestion::Severe)];
+        let share = if is_onset { share.min(self.served.max(deepest * share)) } else { share };
         if is_onset {
             self.ceiling = share;
         }
@@ -152,6 +187,16 @@ mod tests {
         least: Congestion,
         intervals: u32,
     ) -> Vec<f32> {
+        shares_of_honest(shedding, (capacity, 1.0), least, intervals)
+    }
+
+    /// The same, where only the `honest` share of the players have inputs in their packets.
+    fn shares_of_honest(
+        shedding: &mut Shedding,
+        (capacity, honest): (f32, f32),
+        least: Congestion,
+        intervals: u32,
+    ) -> Vec<f32> {
         let interval = |_| {
             let offered = 1.0 - shedding.excess;
             let congestion = match offered / capacity {
@@ -159,13 +204,16 @@ mod tests {
                 ..=1.2 => least.max(Congestion::Mild),
                 _ => Congestion::Severe,
             };
-            let (span, level, served) = (INTERVAL, TOP_LEVEL, offered.min(capacity));
+            let (span, level, served) = (INTERVAL, TOP_LEVEL, honest * offered.min(capacity));
             shedding.end_interval(Evidence {
                 span,
                 level,
                 congestion,
                 blames_network: true,
+                crowds_a_peer: false,
                 served,
+                playing: 100,
+                near_fillers: 0,
             });
             1.0 - shedding.excess
         };
@@ -187,6 +235,16 @@ mod tests {
         let mut shedding = Shedding::default();
         shares(&mut shedding, 0.001, Congestion::None, 60);
         assert_eq!(shares(&mut shedding, 2.0, Congestion::None, 40).last(), Some(&1.0));
+    }
+
+    #[test]
+    fn clients_that_withhold_their_inputs_do_not_lower_the_others_rate_by_a_fifth() {
+        for honest in [0.2, 0.5, 0.8] {
+            let shares =
+                shares_of_honest(&mut Shedding::default(), (0.3, honest), Congestion::None, 600);
+            let mean = shares[100..].iter().sum::<f32>() / 500.0;
+            assert!(mean > 0.8 * 0.3, "{mean} with {honest} honest");
+        }
     }
 
     #[test]

@@ -108,6 +108,15 @@ pub(crate) struct LeastDelay {
     samples: usize,
 }
 
+/// What an interval's round trips spent in queues.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkDelay {
+    /// The least of many. Zero if nobody has answered: silence is no evidence of a queue.
+    pub standing: Duration,
+    /// The least of the interval's own, however few. A link that is swamped lets hardly any through.
+    pub fresh: Option<Duration>,
+}
+
 impl LeastDelay {
     #[inline]
     pub fn note(&mut self, delay: Duration) {
@@ -116,10 +125,16 @@ impl LeastDelay {
         self.samples += 1;
     }
 
-    /// Zero if nobody has answered: silence is no evidence of a queue.
-    pub fn end_interval(&mut self) -> Duration {
-        let least = self.in_interval.take().unwrap_or_default();
-        self.latest.into_iter().fold(least, Duration::min)
+    /// The least of the last two, if that is long enough for a full link.
+    pub fn of_the_last_few(&self) -> Duration {
+        let nth_last = |nth| self.latest[self.samples.wrapping_sub(nth) % self.latest.len()];
+        Some(nth_last(1).min(nth_last(2))).filter(|it| *it > FULL_DELAY).unwrap_or_default()
+    }
+
+    pub fn end_interval(&mut self) -> LinkDelay {
+        let fresh = self.in_interval.take();
+        let standing = self.latest.into_iter().fold(fresh.unwrap_or_default(), Duration::min);
+        LinkDelay { standing, fresh }
     }
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, HAS_PROOF, JUST_LOST, STILL_LOSES};
+use super::datagram::{
+    HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, HAS_PROOF, HAS_SLOWED_TIME, JUST_LOST, STILL_LOSES,
+};
 use super::peer_link::PeerLink;
 use crate::map::{Peer, ServerId};
 
@@ -37,6 +39,8 @@ pub(crate) struct Shortage {
     pub is_overrun: bool,
     /// Whether over a fifth of it is being lost.
     pub is_swamped: bool,
+    /// Whether a fifth of its traffic is with peers that have slowed time, on links that are full even so.
+    pub crowds_a_peer: bool,
 }
 
 impl LossSurvey {
@@ -85,6 +89,7 @@ pub(super) struct Traffic {
     lately_losing: usize,
     losing: usize,
     swamped: usize,
+    crowding: usize,
     is_any_policed: bool,
     /// Whether rows of copies show a policer on some link, in either direction.
     pub has_proof: bool,
@@ -105,6 +110,8 @@ impl Traffic {
         let is_losing = link.order.loss.is_fresh() || link.says(JUST_LOST);
         self.losing += bytes * usize::from(is_losing);
         self.swamped += bytes * usize::from(is_losing && link.doublings() > 1);
+        let is_full = is_losing && link.is_policed() || link.detector.rtt().is_full(now);
+        self.crowding += bytes * usize::from(is_full && link.says(HAS_SLOWED_TIME));
     }
 
     pub fn shortage(&self) -> Shortage {
@@ -112,7 +119,8 @@ impl Traffic {
         let is_policed = is_detected && 3 * self.suspect > 2 * self.all;
         let [was_overrun, is_overrun, is_swamped] = [self.lately_losing, self.losing, self.swamped]
             .map(|it| is_policed && 3 * it > self.all);
-        Shortage { is_detected, is_policed, was_overrun, is_overrun, is_swamped }
+        let crowds_a_peer = 5 * self.crowding > self.all;
+        Shortage { is_detected, is_policed, was_overrun, is_overrun, is_swamped, crowds_a_peer }
     }
 }
 

@@ -64,7 +64,7 @@ impl Players {
             directory_ticks: 0,
             is_deserted: false,
             has_shared_states: false,
-            census: Census { playing, heard: playing, carried: 0, leaving: 0 },
+            census: Census { playing, heard: playing, ..Census::default() },
         }
     }
 

@@ -251,9 +251,10 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
         cx.io.links.end_interval(),
         cx.io.links.survey_shortage(cx.env.now, cx.vitals.reactions.spares_policer),
     );
-    let work = (sessions, cx.io.counters.counts[Count::Inputs], FleetLoad::of(cx.view()));
+    let work = (census, cx.io.counters.counts[Count::Inputs], FleetLoad::of(cx.view()));
     let (pressure, sample) = cx.vitals.end_interval(link_delay, shortage, work);
-    cx.io.links.set_overrun(cx.vitals.reactions.excuses_peers);
+    let link_delay = link_delay.standing;
+    cx.io.links.set_overrun(cx.vitals.reactions.excuses_peers, cx.vitals.reactions.warns_peers);
     let load = cx.vitals.load;
     tracing::debug!(
         ?pressure,

@@ -61,8 +61,7 @@ impl<G: Game> Worker<G> {
         cx.env.guard.end_pass();
         cx.command_runs.end_pass(now);
         hand_to_carriers(cx, out);
-        let reactions = cx.vitals.reactions;
-        let manner = (reactions.may_send_more, reactions.fills_datagrams && !is_tick);
+        let manner = (cx.vitals.reactions.may_send_more, cx.vitals.holds_small_datagrams(now));
         cx.io.links.flush(now, manner, &cx.env.keys.peers, &mut out.to_peers);
     }
 
@@ -118,6 +117,7 @@ impl<G: Game> Worker<G> {
                 census.playing += its.playing;
                 census.leaving += its.leaving;
                 census.carried += its.carried;
+                census.near_fillers += its.near_fillers;
                 census.heard += its.heard;
                 led += 1;
             }

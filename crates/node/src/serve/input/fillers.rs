@@ -16,6 +16,7 @@ use super::slow_time;
 use super::sweep::SWEEP_TICKS;
 use crate::health::vitals::FILLER_HOLD;
 use crate::serve::login::handshake;
+use crate::serve::players::Players;
 use crate::serve::serving::Serving;
 use crate::state::entry::Change;
 use crate::state::session::{HEAD_START, MAX_CREDIT};
@@ -33,6 +34,9 @@ const GRACE_UNTIL_SWEPT: u64 = GRACE - SWEEP_TICKS as u64;
 /// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
 /// that can be banked would be lost, and with it the player's time, so this leaves two sweeps' room.
 const GRACE_WHEN_HELD: u64 = MAX_CREDIT - 10;
+/// With more credit than this, or after so long a stall, time must be slowed at once if fillers are not to come.
+const NEAR_FILLERS: u64 = 180;
+const LONG_STALL: Duration = Duration::from_millis(1_300);
 /// A long outage fills every bank. Clients then have this long to deliver the inputs that they kept.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 /// A client that is silent for this long has gone.
@@ -60,7 +64,11 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     if serving.is_stalled() {
         // The silence is ours, not the players'.
         serving.players.sweep.hold_fillers(now);
-        serving.players.census.carried = 0;
+        let Players { census, sweep, .. } = serving.players;
+        census.carried = 0;
+        if sweep.idle_for(now) > LONG_STALL {
+            census.near_fillers = census.playing;
+        }
         return;
     }
     serving.players.sweep.begin_tick(now);
@@ -109,6 +117,8 @@ fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) -> u64 {
     let is_heard = silence < COMPLAINT_LIFE;
     let carried_for = local.path.carried_for(now).or(inherited_for);
     census.heard += u32::from(is_heard);
+    census.near_fillers +=
+        u32::from(is_heard && session.credit(serving.replica.sessions.clock) > NEAR_FILLERS);
     census.carried += u32::from(is_heard && carried_for > Some(BRIEF_DETOUR));
     if local.path.is_vouch_due(now) {
         path::vouch(serving, slot);

@@ -345,7 +345,10 @@ fn step_inputs<G: Game, const USUAL: bool>(player: &mut Player<G>, mut inputs: I
         return Ok(Ok(()));
     };
     let repeated = session.tick.since(base);
-    let count = repeated.saturating_add(player.stepper.credit()).min(inputs.count.into());
+    // A client that has not heard of the slowed time would spend its whole bank at once, and the log would carry that.
+    let most =
+        if !USUAL && player.stepper.rate.is_slow() { slow_time::MOST_STEPS } else { u64::MAX };
+    let count = repeated.saturating_add(player.stepper.credit().min(most)).min(inputs.count.into());
     if count <= repeated || !session.can_take_input() {
         return Ok(Ok(()));
     }

@@ -10,11 +10,14 @@ use surefoot_wire::notice::Notice;
 use surefoot_wire::{Slot, TimeRate};
 
 use crate::serve::serving::Serving;
+use crate::state::session::Connection;
 
+/// In slowed time, a packet brings at most so many steps. A client that keeps to the rate sends no more.
+pub(super) const MOST_STEPS: u64 = 8;
 /// A packet that a stall keeps from being answered draws a notice at most this often.
 pub(super) const ANSWER_EVERY: Duration = Duration::from_millis(100);
 /// A client is told unasked this often. It is longer than any gap between a slowed client's packets.
-const UNANSWERED_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const UNANSWERED_AFTER: Duration = Duration::from_millis(400);
 /// Each session is looked at for that once in so many ticks.
 const TURNS: usize = 10;
 /// However slow its time is, a client sends several packets within this.
@@ -39,7 +42,9 @@ pub(super) fn obey_share<G: Game>(serving: &mut Serving<G>) {
         true if is_sent_to => share,
         _ => TimeRate::FULL,
     };
-    serving.replica.set_rate(now, rate);
+    // Nobody can spend what a stalled shard grants, and a full bank would overflow into fillers.
+    let is_stopped = is_stalled && rate.is_slow();
+    serving.replica.set_rate(now, if is_stopped { TimeRate::LEAST } else { rate });
     if rate.is_slow() {
         sweep.hold_fillers(now);
         if is_stalled || !old.is_slow() {
@@ -49,8 +54,16 @@ pub(super) fn obey_share<G: Game>(serving: &mut Serving<G>) {
         if is_stalled && !serving.cx.vitals.is_halted() && !serving.is_closed() {
             serving.replica.record_clock(serving.cx);
         }
+    }
+    if rate.is_slow() || serving.cx.vitals.reactions.hushes_clients {
         tell_the_unanswered(serving, turn, is_stalled);
     }
+}
+
+/// Whether its clients should send next to nothing while they get no state.
+fn hushes<G: Game>(serving: &Serving<G>) -> bool {
+    serving.replica.rate().is_slow()
+        || serving.cx.vitals.reactions.hushes_clients && serving.is_stalled()
 }
 
 /// A client whose packets a full link drops is never answered, and would go on filling that link.
@@ -61,15 +74,32 @@ fn tell_the_unanswered<G: Game>(serving: &mut Serving<G>, turn: usize, is_stalle
         if is_stalled || serving.local(slot).hot.silence(now) > UNANSWERED_AFTER {
             tell_of_stall(serving, slot, UNANSWERED_AFTER);
         }
+        let hot = &serving.local(slot).hot;
+        if !hot.knows_leader() && hot.silence(now) > UNANSWERED_AFTER / 2 {
+            repeat_route(serving, slot);
+        }
     }
 }
 
-/// Tells a client the rate, if that is slow and it has not been told for so long. On a full link, no state can be
+/// A client that has been hushed does not look for a new leader, and the first news of that may be lost.
+fn repeat_route<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let session = serving.replica.sessions.get_mut(slot);
+    if let Some(connection) = session.and_then(|it| it.connection.as_mut())
+        && connection.notice_timer.fire(serving.cx.env.now, UNANSWERED_AFTER)
+    {
+        let Connection { key, address, .. } = *connection;
+        let route = Notice::Route(serving.route_for(address));
+        let write = |out: &mut _| route.write(&key, &mut serving.cx.io.entropy, out);
+        serving.out.to_players.push(address, write);
+    }
+}
+
+/// Tells a client the rate, if it is to be hushed and has not been told for so long. On a full link, no state can be
 /// saved until the clients have slowed down, so this waits for no commit. It says nothing of the player.
 #[cold]
 pub(super) fn tell_of_stall<G: Game>(serving: &mut Serving<G>, slot: Slot, every: Duration) {
     let (rate, now) = (serving.replica.rate(), serving.cx.env.now);
-    if rate.is_slow()
+    if hushes(serving)
         && let Some(connection) = serving.replica.sessions.get(slot).and_then(|it| it.connection)
         && serving.local(slot).path.stall_timer.fire(now, every)
         && let Some(number) = serving.local(slot).hot.next_packet_number()

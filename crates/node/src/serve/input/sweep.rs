@@ -33,7 +33,12 @@ pub(in crate::serve) struct Sweep {
 impl Sweep {
     /// A new leader's clients need time to find it.
     pub fn new(now: Time) -> Sweep {
-        Sweep { fillers_held_until: now + FILLER_HOLD, ..Sweep::default() }
+        Sweep {
+            fillers_held_until: now + FILLER_HOLD,
+            ran_at: now,
+            resumed_at: now,
+            ..Sweep::default()
+        }
     }
 
     pub fn hold_fillers(&mut self, now: Time) {
@@ -53,6 +58,11 @@ impl Sweep {
         if now - std::mem::replace(&mut self.ran_at, now) > FILLER_HOLD {
             self.resumed_at = now;
         }
+    }
+
+    /// For how long the shard has not been served.
+    pub fn idle_for(&self, now: Time) -> Duration {
+        now - self.ran_at
     }
 
     /// For how long the shard has been served, however slowly.

@@ -55,16 +55,24 @@ pub(in crate::serve) fn handle_login<G: Game>(
     if login.stamp(serving.cx).is_none_or(|stamp| stamp.epoch != serving.epoch) {
         return challenge(serving, &login);
     }
+    let id = login.claims.session;
     if serving.is_stalled() {
+        // The time of one who is playing runs on, so that login is not put off.
+        let is_playing = serving.find(id).is_some_and(|slot| serving.session(slot).playing);
+        if serving.cx.vitals.reactions.hushes_clients && !is_playing {
+            login.put_off(serving.cx, serving.out);
+        }
         return;
     }
-    let id = login.claims.session;
     if let Some(slot) = serving.find(id) {
         run(serving, PendingOperation::Login(login), Found::InMemory(slot));
     } else if serving.find_stranded(id).is_some() {
         refuse_when_committed(serving, &login, Refusal::Quarantined);
     } else if has_room_for(serving, &login) {
         // Asking for room first spares the store when the cluster is full.
+        if !serving.cx.vitals.take_login() {
+            return login.put_off(serving.cx, serving.out);
+        }
         // If too much is waiting, the client repeats its login by itself.
         serving.fetch(id, PendingOperation::Login(login));
         login.defer(serving.cx, serving.out);

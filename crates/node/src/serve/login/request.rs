@@ -15,6 +15,8 @@ use crate::time::interval::Interval;
 pub(in crate::serve) const COOKIE_LIFE: Duration = Duration::from_secs(5);
 /// A client repeats its Join a little later than this.
 const DEFER_AFTER: Duration = Duration::from_millis(100);
+/// Give or take a half, so that a crowd does not come back together.
+const PUT_OFF_FOR: Duration = Duration::from_millis(1_500);
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(2);
 
 /// A request from someone who holds a genuine token and its key.
@@ -50,8 +52,15 @@ impl Login {
     pub fn defer<G: Game>(&self, cx: &mut Context<G>, out: &mut Outbox) {
         if self.cookie.is_some_and(|it| cx.env.now - Time(it.stamp.at_ns) >= DEFER_AFTER) {
             let shard = cx.env.cluster.shard_of(self.claims.session);
-            self.answer(cx, &Answer::Deferred { shard }, out);
+            self.answer(cx, &Answer::Deferred { shard, retry_after: Duration::ZERO }, out);
         }
+    }
+
+    /// Has the client wait, because Joins would fill the link that its login must cross.
+    pub fn put_off<G: Game>(&self, cx: &mut Context<G>, out: &mut Outbox) {
+        let shard = cx.env.cluster.shard_of(self.claims.session);
+        let retry_after = PUT_OFF_FOR * (50 + cx.io.entropy.below(100) as u32) / 100;
+        self.answer(cx, &Answer::Deferred { shard, retry_after }, out);
     }
 
     /// `cookie`, with the MAC that this worker gives it for this login.
