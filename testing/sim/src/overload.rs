@@ -106,7 +106,7 @@ pub(crate) struct Overload {
     is_limited: bool,
     /// The fillers that all workers had made when the limit was set.
     fillers_before: u64,
-    /// Those that they have made since, until the shortage should be forgotten.
+    /// Those that they have made since, until a crowd leaves or a cut should be forgotten.
     fillers: u64,
 }
 
@@ -267,7 +267,10 @@ impl<G: Playtest> World<G> {
         let fillers: u64 = threads.map(|it| it.worker.counters().counts[Count::Fillers]).sum();
         if second < LIMITED_FROM_S {
             overload.fillers_before = fillers;
-        } else if second < overload.judged_s().end + FORGOTTEN_WITHIN_S {
+        } else if second
+            < overload.judged_s().end
+                + FORGOTTEN_WITHIN_S * usize::from(overload.onset == Onset::Cut)
+        {
             overload.fillers = fillers.saturating_sub(overload.fillers_before);
         }
         let is_cut = overload.onset == Onset::Cut;

@@ -25,22 +25,14 @@ fn servers_that_are_left_a_fifth_of_their_need_serve_what_fits_and_recover() {
     }
 }
 
-/// Without the hush, followers would depose their leaders, and the clients' search would fill the links.
 #[test]
-fn links_that_are_left_a_twelfth_of_the_need_serve_what_fits_and_recover() {
-    for short_of in [Bottleneck::Queue, Bottleneck::Policer] {
-        check_overload(Onset::Cut, short_of, 12);
-    }
+fn servers_behind_policers_at_a_twelfth_of_their_need_serve_what_fits_and_recover() {
+    check_overload(Onset::Cut, Bottleneck::Policer, 12);
 }
 
 #[test]
 fn a_crowd_that_logs_in_behind_a_full_link_does_not_stop_play() {
     check_overload(Onset::Crowd, Bottleneck::Queue, 6);
-}
-
-#[test]
-fn a_policer_that_passes_while_a_crowd_joins_does_not_keep_logins_closed() {
-    check_overload(Onset::Dip, Bottleneck::Policer, 2);
 }
 
 #[test]

@@ -14,6 +14,8 @@ use crate::tuning::{INTERVAL, LEAST_PLAYING_PERCENT, TOP_LEVEL};
 const BEHIND_S: f32 = 1.4;
 const BEHIND_WHEN_CHOKED_S: f32 = 0.7;
 pub(super) const CHOKED_BELOW: f32 = 0.42;
+/// So is one whose long queue has stood for so many intervals, as when a crowd grows slowly.
+const LASTING_AFTER: u32 = 15;
 /// A shortage of CPU has no swings of loss and repair, which leave players behind for a while.
 const BEHIND_FOR_CPU_S: f32 = 1.0;
 /// Shedding begins sooner if more than one player in so many is about to get fillers.
@@ -71,6 +73,8 @@ pub(super) struct Shedding {
     clear_for: u32,
     probed_for: u32,
     futile_for: u32,
+    /// For how many in a row congestion has been severe, with no shedding.
+    severe_for: u32,
     /// For how many more a relapse is looked out for.
     wary_for: u32,
 }
@@ -101,31 +105,29 @@ impl Shedding {
         // A long queue holds inputs up before the round trips that show it have come back.
         self.behind_s = (self.behind_s + missed).max(0.0) * if seen.level == 0 { 0.8 } else { 1.0 };
         self.wary_for = self.wary_for.saturating_sub(1);
+        let is_severe = seen.congestion == Congestion::Severe;
+        self.severe_for = if is_severe { self.severe_for + 1 } else { 0 };
         let patience = match seen.blames_network {
-            true if self.served < CHOKED_BELOW => BEHIND_WHEN_CHOKED_S,
+            true if self.served < CHOKED_BELOW || self.severe_for > LASTING_AFTER => {
+                BEHIND_WHEN_CHOKED_S
+            }
             true => BEHIND_S,
             false => BEHIND_FOR_CPU_S,
         };
-        let is_severe = seen.congestion == Congestion::Severe;
+        // One that crowds a peer gets by only because that peer's players do without.
+        let cannot_wait = self.behind_s > patience
+            || seen.near_fillers > seen.playing / NEAR_FILLERS_ONE_IN
+            || seen.crowds_a_peer;
         let share = if is_severe && self.wary_for > 0 {
             self.ceiling.max(0.7 * self.served).min(0.9)
-        } else if seen.level == TOP_LEVEL
-            && seen.congestion > Congestion::None
-            && (self.behind_s > patience || seen.near_fillers > seen.playing / NEAR_FILLERS_ONE_IN)
-        {
+        } else if seen.level == TOP_LEVEL && seen.congestion > Congestion::None && cannot_wait {
             self.ceiling = (0.8 * self.served).clamp(0.2, 0.7);
             // The log that has piled up must cross the link first.
             if is_severe && seen.blames_network { self.ceiling / 2.0 } else { self.ceiling }
-        } else if seen.level == TOP_LEVEL
-            && seen.crowds_a_peer
-            && seen.congestion > Congestion::None
-        {
-            // It gets by only because that peer's players do without.
-            self.ceiling = 0.9;
-            self.ceiling
         } else {
             return 1.0;
         };
+        self.severe_for = 0;
         (self.behind_s, self.clear_for, self.probed_for, self.futile_for) = (0.0, 0, 0, 0);
         share
     }
@@ -148,7 +150,7 @@ impl Shedding {
             Congestion::Mild | Congestion::Severe
                 if seen.blames_network && seen.served < share / 2.0 && self.clear_for < 3 =>
             {
-                (0.99, 0.0)
+                (if share > 0.6 * self.ceiling { 0.9 } else { 0.99 }, 0.0)
             }
             Congestion::Mild if !is_futile => (0.97, 0.75),
             Congestion::Severe if !is_futile => (0.9, 0.6),
