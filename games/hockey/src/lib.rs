@@ -36,7 +36,7 @@ pub struct Hockey {
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize)]
 #[repr(C)]
 pub struct State {
-    /// From the middle of the doorway.
+    /// From the middle of the rink.
     pub position: [i32; 2],
     /// Per tick.
     pub velocity: [i32; 2],

@@ -1,15 +1,18 @@
-//! The boards, and a wall across the rink with a doorway that three skaters can hold.
+//! The boards, and a wall across the rink with doorways that three skaters can hold.
 
 /// From the middle to the boards.
 pub const HALF_WIDTH: i32 = 450_000;
-/// The wall runs along `z`. A skater's middle keeps this far from `x` = 0, except in the doorway.
+/// The wall runs along `z`. A skater's middle keeps this far from `x` = 0, except in a doorway.
 pub const WALL_REACH: i32 = 800;
-/// In the doorway, a skater's middle stays within this of `z` = 0.
+/// In a doorway, a skater's middle stays within this of the doorway's.
 pub const DOOR_REACH: i32 = 800;
+/// There is a doorway at each multiple of this.
+pub const DOOR_EVERY: i32 = 40_000;
 
 /// Whether a skater's middle can be there.
 pub fn is_ice([x, z]: [i64; 2]) -> bool {
-    let is_in_wall = x.abs() < WALL_REACH.into() && z.abs() > DOOR_REACH.into();
+    let past_door = (z + i64::from(DOOR_REACH)).rem_euclid(DOOR_EVERY.into());
+    let is_in_wall = x.abs() < WALL_REACH.into() && past_door > (2 * DOOR_REACH).into();
     x.abs().max(z.abs()) <= HALF_WIDTH.into() && !is_in_wall
 }
 

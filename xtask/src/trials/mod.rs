@@ -46,12 +46,19 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     let has_patches = matches!(args.suite, Suite::Patch | Suite::TwoCrashes);
     let features = has_patches.then_some("--features=test-servers");
     let is_world = matches!(args.suite, Suite::World | Suite::Scaling);
-    let programs = if is_world { "puck-bin --bins --examples" } else { "skyreach-bin" }.split(' ');
+    let is_contact = matches!(args.suite, Suite::Contact);
+    let programs = match () {
+        () if is_world => "puck-bin --bins --examples",
+        () if is_contact => "hockey-bin --bin hockey --examples",
+        () => "skyreach-bin",
+    };
+    let programs = programs.split(' ');
     cmd!(shell, "cargo build --quiet --release -p {programs...} {features...}").quiet().run()?;
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
     let must_fill = matches!(args.suite, Suite::Zones | Suite::TwoCrashes);
-    let lab = Lab { root, target, seed: args.seed, must_fill, is_world, is_full_server };
+    let lab =
+        Lab { root, target, seed: args.seed, must_fill, is_world, is_contact, is_full_server };
     shell.create_dir(lab.target.join("trials"))?;
 
     let mut trials = args.suite.trials(args.capacity, args.rehearse);
@@ -85,6 +92,7 @@ struct Lab {
     /// Whether a trial counts only if the servers turned some players away.
     must_fill: bool,
     is_world: bool,
+    is_contact: bool,
     is_full_server: bool,
 }
 
@@ -132,7 +140,9 @@ impl Lab {
             let (passed, line) = ferry::ride(&self.root, &server, &page)?;
             return Ok(serde_json::json!({ "passed": passed, "line": line }));
         }
-        let program = self.target.join("release").join(if trial.is_patch() {
+        let program = self.target.join("release").join(if self.is_contact {
+            "examples/contact_trial"
+        } else if trial.is_patch() {
             "surefoot-next-lab"
         } else if self.is_world {
             "puck-lab"
@@ -142,6 +152,15 @@ impl Lab {
         let mut command = Command::new(cores.map_or(program.as_path(), |_| Path::new("taskset")));
         if let Some(cores) = cores {
             command.args(["-c", cores]).arg(&program);
+        }
+        if self.is_contact {
+            let output = command.arg(&trial.name).output().context("cannot start the trial")?;
+            fs::write(file.with_extension("log"), &output.stderr)?;
+            let line = String::from_utf8_lossy(&output.stdout);
+            ensure!(matches!(output.status.code(), Some(0 | 1)), "it broke off: see its log");
+            return Ok(
+                serde_json::json!({ "passed": output.status.success(), "line": line.trim() }),
+            );
         }
         if !trial.is_patch() {
             command.arg("trial").arg(self.root.join(format!("scenarios/{}.toml", trial.scenario)));

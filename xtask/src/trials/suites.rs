@@ -47,6 +47,8 @@ const SCALING: [(&str, &str); 2] = [
     ("", "--servers 14 --sessions 2000 --backend doors --facts 1000"),
     ("+zones", "--servers 14 --zones 3 --followers 3 --sessions 2000 --backend doors --facts 1000"),
 ];
+/// These are played by Hockey's example `contact_trial`, and have no scenario.
+const CONTACT: &str = "wall cheats bystander shove gate passenger";
 /// The one trial that is played by browsers, and not by a lab.
 pub const FERRY: &str = "ferry";
 
@@ -71,6 +73,8 @@ pub enum Suite {
     World,
     /// Views in a crowd, at 100 ms with 1% loss. `crowd-square`, with 20,000 players, takes 32 cores.
     Crowd,
+    /// Hockey's walls, shoves, crowd and passenger, at 100 ms with 1% loss.
+    Contact,
     /// Puck's 14 servers become 6 and then 14 again, three times, while facts change.
     Scaling,
     /// 50,000 direct players on one server for two minutes, and then its kill. It takes 32 cores.
@@ -115,6 +119,7 @@ impl Suite {
                 vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]
             }
             Suite::Crowd => super::crowd::TRIALS.map(|(it, flags)| each(it, "", flags)).into(),
+            Suite::Contact => vec![each(CONTACT, "", "")],
             Suite::Patch => vec![patches()],
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),

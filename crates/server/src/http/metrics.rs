@@ -96,7 +96,7 @@ impl Scrape {
         self.add("offers_taken_total", help, &[], offers.taken as f64);
         for (cause, &total) in &offers.drops {
             let labels = [("cause", cause.into())];
-            self.add("offers_dropped_total", "Those that were not.", &labels, total as f64);
+            self.add("offers_refused_total", "Those that were not.", &labels, total as f64);
         }
     }
 

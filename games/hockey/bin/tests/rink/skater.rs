@@ -16,6 +16,10 @@ type Leg = VecDeque<(Time, SocketAddr, Vec<u8>)>;
 
 pub struct Skater {
     pub player: Player<Hockey>,
+    /// A cheat's input keeps whatever offer it names.
+    pub names_offers_itself: bool,
+    /// A cheat may hold its packets back, and send them together so often.
+    pub sends_every: Option<Duration>,
     socket: UdpSocket,
     up: Leg,
     down: Leg,
@@ -29,11 +33,19 @@ impl Skater {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let player = Player::new(now, &game, ticket, std::array::from_fn(|_| rng.any()));
-        Skater { player, socket, up: Leg::new(), down: Leg::new(), rng }
+        Skater {
+            player,
+            names_offers_itself: false,
+            sends_every: None,
+            socket,
+            up: Leg::new(),
+            down: Leg::new(),
+            rng,
+        }
     }
 
     pub fn frame(&mut self, now: Time, mut input: impl FnMut(&State) -> Input) {
-        let Skater { player, socket, up, down, rng } = self;
+        let Skater { player, names_offers_itself, sends_every, socket, up, down, rng } = self;
         let mut buffer = vec![0; 2_048];
         while let Ok((len, from)) = socket.recv_from(&mut buffer) {
             down.extend((!rng.one_in(100)).then(|| (now + ONE_WAY, from, buffer[..len].into())));
@@ -43,12 +55,15 @@ impl Skater {
         }
         while let Some((_, (_, state))) = player.input_due(now).zip(player.client().predicted()) {
             let input = input(state);
-            player.client_mut().push_input(now, input);
+            let input = if *names_offers_itself { input } else { player.client().named(input) };
+            player.client_mut().push_as_it_is(now, input);
         }
         buffer.clear();
+        let sent_at =
+            sends_every.map_or(now, |it| Time(now.0.next_multiple_of(it.as_nanos() as u64)));
         while let Some(to) = player.poll_transmit(now, &mut buffer) {
             let packet = std::mem::take(&mut buffer);
-            up.extend((!rng.one_in(100)).then_some((now + ONE_WAY, to, packet)));
+            up.extend((!rng.one_in(100)).then_some((sent_at + ONE_WAY, to, packet)));
         }
         while let Some((_, to, packet)) = up.pop_front_if(|it| it.0 <= now) {
             socket.send_to(&packet, to).ok();
