@@ -35,3 +35,32 @@ So the example is a second small game. Its guards hold a doorway on the corner o
 
 ## Figures
 
+`crates/view/examples/offer_cost.rs` times rounds with no network and no watchdog. These are medians of 100 rounds on four cores of a shared machine, with the three versions in turn, three times.
+
+| 10,000 in a square of 100 m | A round on four threads, ms | All threads together |
+| --- | --- | --- |
+| As first written | 19.2 to 20.0 | 69 to 75 |
+| The fence's side from a table, one root for its radius, and keys of one word. The search also lost its branches meanwhile | 16.9 to 17.6 | 61 to 63 |
+| Ranks in floats, and the fence clamped once for each side | 14.6 to 14.7 | 50 to 54 |
+
+The first guess was that roots were the cost. It was clamps: they compiled to branches that could not be predicted, and each held up a division.
+The aim was 10 ms on six cores. At 52 ms for all threads that would be about 9, but it was not measured on six. The snapshot comes before that, and takes 2.8 ms on one thread.
+About a third of what is left is the search. An offer has 212 bytes, and its server takes 0.8 µs to read and judge it.
+
+| One run each | A round on four threads, ms |
+| --- | --- |
+| 200 in 14 m | 0.7 |
+| 50,000 in 5 km | 12 |
+| 10,000 in 100 m, in 100 instances that are hidden from each other | 21 |
+| 10,000 in 20 m, in 1,000 such instances | 199 |
+
+The last is the price of a search that never gives up. Instances that lie apart in the world cost nothing. An index by `visibility` would mend it, but the engine cannot know which bits mean an instance.
+
+## The trials
+
+`cargo xtask trials contact` plays Hockey on four servers and two view servers. [The guide](../../docs/contact.md#measured) has the figures.
+
+- Against honest attackers, the deepest was 693 mm short of the guards' line in every run. That is where a disc of 800 mm rests between two guards, so nobody sank in at all, with kills or without.
+- The gate is 2.4 m wide, where the model's was 3 m, and it jams: bots press straight on, and never step aside.
+- Seven who dodge in a brawl were corrected 1.25 times a second each. No aim covers that, but it is what players will feel most.
+- Not measured: the capacity with 30% of the players in contact. Hockey's bots are all solid and play in one square, and the question needs a quiet machine.

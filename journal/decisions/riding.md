@@ -41,3 +41,8 @@ The judge shares no arithmetic with that: it places everybody from a rewind with
 
 `cargo nextest run -p hockey-bin` has a mount weave at 10 m/s, with round trips of 100 ms and 1% loss. In 4 s, the rider had no correction, and all three clients drew it within 1.3 mm of its seat.
 That figure is only rounding, since each client draws the rider from the mount that it draws. Ten rewinds of 10 cm around where a third player had drawn the rider all found it.
+
+## In views
+
+At first a mount took its rider's rank within `--nearest`, and so could push out a player whom a view promises. Mounts now come on top, up to a third as many again, which the handles and the memory of a client still cover.
+The simulator's story `riding` has a third of a crowd ride on others, in chains and rings, while view servers fail.

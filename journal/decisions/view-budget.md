@@ -108,7 +108,7 @@ The old 220 ms had hidden that. Such a question is now answered.
 
 ## How contact will sit on this
 
-Nothing of it is built. An offer goes from a view server to a player's owner, and not to its client, so it shares the feed and the search, and not the stream.
+This was the plan. [Offers](offers.md) and [riding](riding.md) say what was built. An offer goes from a view server to a player's owner, and not to its client, so it shares the feed and the search, and not the stream.
 
 - **Choosing bodies.** `Snapshot::search` takes any rule and any count, on any thread. An offer is one more search for each player, of 32 within 12 m, with `may_touch` as its rule. It must run for players who do not watch, so it belongs beside `Watchers` in each thread, divided by the same hash.
 - **Timing.** Threads wake at each snapshot. Offers must go before that round's views, since 40 ms of delay tripled pass-throughs in the model of contact.
