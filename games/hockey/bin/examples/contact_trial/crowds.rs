@@ -38,7 +38,7 @@ pub fn bystanders() -> Verdict {
         let now = state.world.now().0;
         let luck = mix(now / (30 + 4 * (id % GROUP) as u64) + mix(id as u64));
         let [x, z] = match id % GROUP {
-            0 => [WALL_REACH, if now / 100 % 2 == 0 { 4_000 } else { -4_000 }],
+            0 => [WALL_REACH, if (now / 100).is_multiple_of(2) { 4_000 } else { -4_000 }],
             _ => [1_000 - (luck % 6_000) as i32, ((luck >> 32) % 6_000) as i32 - 3_000],
         };
         Input { thrust: JOG, ..towards(state, [x, middle(id) + z]) }

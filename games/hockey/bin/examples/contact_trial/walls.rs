@@ -131,7 +131,8 @@ pub fn against_cheats() -> Verdict {
             2 => OfferName::of(state.touch.seen()),
             _ => OfferName::of(WorldTime(now.saturating_sub(30 + luck % 120))),
         };
-        let buttons = if id % 5 == 0 { mix(now / 30 + id as u64) as u8 & !Input::BRACE } else { 0 };
+        let buttons =
+            if id.is_multiple_of(5) { mix(now / 30 + id as u64) as u8 & !Input::BRACE } else { 0 };
         if id % party < GUARDS { honest } else { Input { offer, buttons, ..honest } }
     };
     for _ in 0..MOST_STRETCHES {
