@@ -61,7 +61,7 @@ pub struct Load {
     /// In a noisy fleet, the most shards that it has proven room for.
     #[serde(skip)]
     pub shard_limit: Option<u16>,
-    /// Whether it has lately given shards away for its lateness, in a noisy fleet. Balance then leaves it light.
+    /// Whether it has lately given shards away for its lateness. Balance then gives it only those back.
     #[serde(skip)]
     pub has_shed: bool,
     /// Whether it keeps players whom it makes late, because no other server has room for them.

@@ -37,9 +37,11 @@ const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(4);
 const STEPS: u32 = 8;
 /// A worker that is held up for this share of the short proof leaves in one step.
 const MOSTLY: f32 = 0.55;
-/// After a step down, a worker takes nothing for the first. For the second, it is given only what was its own.
+/// After a step down, a worker takes nothing for this long. Each further step doubles that, and the step.
 const RESTS_FOR: Duration = Duration::from_secs(20);
-const MISSES_ITS_OWN_FOR: Duration = Duration::from_secs(120);
+/// Once it may take shards again, it is given only its own for so long: in a noisy fleet, and in a quiet one.
+const RETURN_IN_STEPS_WITHIN: Duration = Duration::from_secs(100);
+const RETURN_WITHIN: Duration = Duration::from_secs(5);
 /// It is on time again within this share of the others.
 const RECOVERED_MARGIN: f32 = 0.001;
 /// A stall's backlog can make this many times as many inputs late as the stall itself.
@@ -78,6 +80,8 @@ pub(crate) struct OnTimeLimit {
     /// When the limit last fell, and for how long it is then held in a quiet fleet.
     lowered_at: Option<Time>,
     probation: Duration,
+    /// How often it has fallen since the worker last had time to get its shards back.
+    lowerings: u32,
     /// The shards that it leads, and when it last gained one.
     led: (u16, Time),
     /// When it last had no players too many, or was handing some over.
@@ -147,7 +151,10 @@ impl OnTimeLimit {
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
         load.shard_limit = Some(self.proven_room(now, load, view)).filter(|_| is_noisy);
-        load.has_shed = is_noisy && self.was_lowered_within(now, MISSES_ITS_OWN_FOR);
+        let is_recent = self.was_lowered_within(now, self.rest() + RETURN_IN_STEPS_WITHIN);
+        self.lowerings *= u32::from(is_recent);
+        let is_returning = self.raised_at.is_some_and(|at| now - at < RETURN_WITHIN);
+        load.has_shed = self.limit.is_some() || is_returning || is_noisy && is_recent;
     }
 
     /// On a shared machine, stalls and a late link grow with the load too, so a few players fewer may mend them.
@@ -156,7 +163,7 @@ impl OnTimeLimit {
         // Every such machine has bad seconds.
         let goes_on =
             self.has_been_late_for(now, NOISE_ENDS_WITHIN) && self.mean(SHORT_PROOF) > most;
-        let step = (view.mean_sessions() / STEPS).max(1);
+        let step = (view.mean_sessions() / STEPS).max(1) << self.lowerings.min(MOST_DOUBLINGS);
         match () {
             _ if held_up > MOSTLY * SHORT_PROOF as f32 => Some(0),
             _ if !goes_on => None,
@@ -175,10 +182,14 @@ impl OnTimeLimit {
         let step = 1 + view.shards() / (STEPS as usize * view.fit().len().max(1)) as u16;
         let most = view.lateness_of(1, 2).share() + RECOVERED_MARGIN;
         match () {
-            _ if self.mean(JUDGED) > most || self.was_lowered_within(now, RESTS_FOR) => 0,
+            _ if self.mean(JUDGED) > most || self.was_lowered_within(now, self.rest()) => 0,
             _ if now - self.led.1 < INTERVAL * JUDGED as u32 => load.shard_limit.unwrap_or(0),
             _ => load.shards.saturating_add(step),
         }
+    }
+
+    fn rest(&self) -> Duration {
+        RESTS_FOR * (1 << self.lowerings.saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
     fn was_lowered_within(&self, now: Time, span: Duration) -> bool {
@@ -204,7 +215,7 @@ impl OnTimeLimit {
     }
 
     fn raise(&mut self, now: Time, (sessions, affordable): (u32, u32), view: &ClusterView) {
-        let probation = if view.is_noisy() { RESTS_FOR } else { self.probation };
+        let probation = if view.is_noisy() { self.rest() } else { self.probation };
         let Some(limit) = self.limit.filter(|_| !self.was_lowered_within(now, probation)) else {
             return;
         };
@@ -239,6 +250,7 @@ impl OnTimeLimit {
         } else if self.limit.is_none() {
             (self.probation, self.relapses) = (Duration::ZERO, 0);
         }
+        self.lowerings += 1;
         (self.limit, self.lowered_at) = (Some(limit), Some(now));
         self.judged_from = now + SETTLES_WITHIN;
     }
@@ -333,8 +345,9 @@ mod tests {
             rig.run(intervals, 0.05, late(share));
             rig.1.sessions
         };
-        assert_eq!([0.08, 0.15].map(|it| sessions(600, it)), [100, 0]);
+        assert_eq!([0.08, 0.15].map(|it| sessions(400, it)), [100, 0]);
         assert_eq!([60, 80].map(|it| sessions(it, 0.3)), [100, 88], "it waits, and gives a step");
+        assert_eq!([120, 160].map(|it| sessions(it, 0.3)), [64, 16], "each step is twice the last");
         let mut rig = Rig::new();
         assert_eq!([rig.run(20, 0.05, |_| STOPPED), rig.run(180, 0.05, |_| WELL)], [Some(0); 2]);
     }
