@@ -33,11 +33,11 @@ const MARGIN: f32 = 0.005;
 const CLEAR_MARGIN: f32 = 0.05;
 const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
 const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(4);
-/// In a noisy fleet, a step is one part in so many of the mean worker's load, or else one shard.
+/// In a noisy fleet, a step is one part in so many of the mean worker's load, or else one shard. Each next one is twice as large.
 const STEPS: u32 = 8;
 /// A worker that is held up for this share of the short proof leaves in one step.
 const MOSTLY: f32 = 0.55;
-/// After a step down, a worker takes nothing for this long. Each further step doubles that, and the step.
+/// After a step down, a worker takes nothing for this long.
 const RESTS_FOR: Duration = Duration::from_secs(20);
 /// Once it may take shards again, it is given only its own for so long: in a noisy fleet, and in a quiet one.
 const RETURN_IN_STEPS_WITHIN: Duration = Duration::from_secs(100);
@@ -151,7 +151,7 @@ impl OnTimeLimit {
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
         load.shard_limit = Some(self.proven_room(now, load, view)).filter(|_| is_noisy);
-        let is_recent = self.was_lowered_within(now, self.rest() + RETURN_IN_STEPS_WITHIN);
+        let is_recent = self.was_lowered_within(now, RESTS_FOR + RETURN_IN_STEPS_WITHIN);
         self.lowerings *= u32::from(is_recent);
         let is_returning = self.raised_at.is_some_and(|at| now - at < RETURN_WITHIN);
         load.has_shed = self.limit.is_some() || is_returning || is_noisy && is_recent;
@@ -182,14 +182,10 @@ impl OnTimeLimit {
         let step = 1 + view.shards() / (STEPS as usize * view.fit().len().max(1)) as u16;
         let most = view.lateness_of(1, 2).share() + RECOVERED_MARGIN;
         match () {
-            _ if self.mean(JUDGED) > most || self.was_lowered_within(now, self.rest()) => 0,
+            _ if self.mean(JUDGED) > most || self.was_lowered_within(now, RESTS_FOR) => 0,
             _ if now - self.led.1 < INTERVAL * JUDGED as u32 => load.shard_limit.unwrap_or(0),
             _ => load.shards.saturating_add(step),
         }
-    }
-
-    fn rest(&self) -> Duration {
-        RESTS_FOR * (1 << self.lowerings.saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
     fn was_lowered_within(&self, now: Time, span: Duration) -> bool {
@@ -215,7 +211,7 @@ impl OnTimeLimit {
     }
 
     fn raise(&mut self, now: Time, (sessions, affordable): (u32, u32), view: &ClusterView) {
-        let probation = if view.is_noisy() { self.rest() } else { self.probation };
+        let probation = if view.is_noisy() { RESTS_FOR } else { self.probation };
         let Some(limit) = self.limit.filter(|_| !self.was_lowered_within(now, probation)) else {
             return;
         };
