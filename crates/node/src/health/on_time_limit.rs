@@ -108,6 +108,7 @@ impl OnTimeLimit {
         view: &ClusterView,
         is_short_of_network: bool,
     ) {
+        self.led = (load.shards, if load.shards > self.led.0 { now } else { self.led.1 });
         let most = TIMES_THE_USUAL * view.usual_lateness().share();
         self.is_late_alone = self.lasting(JUDGED, |it| it.all) > most + MARGIN;
         self.late_since = self.is_late_alone.then(|| self.late_since.unwrap_or(now));
@@ -177,8 +178,7 @@ impl OnTimeLimit {
     }
 
     /// The most shards that it may be given: a step more, if it has been among the better half with those that it has.
-    fn proven_room(&mut self, now: Time, load: &Load, view: &ClusterView) -> u16 {
-        self.led = (load.shards, if load.shards > self.led.0 { now } else { self.led.1 });
+    fn proven_room(&self, now: Time, load: &Load, view: &ClusterView) -> u16 {
         let step = 1 + view.shards() / (STEPS as usize * view.fit().len().max(1)) as u16;
         let most = view.lateness_of(1, 2).share() + RECOVERED_MARGIN;
         match () {
@@ -221,7 +221,10 @@ impl OnTimeLimit {
         let has_recovered = affordable >= view.mean_sessions() - view.mean_sessions() / 8;
         let has_much_room = affordable > limit.max(sessions + sessions / 2);
         let is_on_time = self.mean(proof) <= view.usual_lateness().share() + RECOVERED_MARGIN;
-        if is_on_time && (has_recovered && affordable > 0 || has_much_room) {
+        // Players who have just come or gone do not show in its busy time yet.
+        let is_measured =
+            now - self.led.1 >= SETTLES_WITHIN && !self.was_lowered_within(now, SETTLES_WITHIN);
+        if is_on_time && is_measured && (has_recovered && affordable > 0 || has_much_room) {
             self.limit = (!has_recovered).then_some(affordable);
             self.raised_at = Some(now);
         }
@@ -389,6 +392,15 @@ mod tests {
         rig.1.busy_percent = 25;
         assert_eq!(rig.run(1, 0.0, |_| WELL), None);
         assert_eq!(Rig::new().run(90, 0.0, |_| BEHIND), Some(0));
+    }
+
+    #[test]
+    fn a_limit_does_not_rise_for_the_sessions_that_have_just_come() {
+        let mut rig = Rig::new();
+        rig.1.busy_percent = 66;
+        assert_eq!([rig.run(20, 0.0, |_| BEHIND), rig.run(100, 0.0, |_| WELL)], [Some(50); 2]);
+        (rig.1.shards, rig.1.busy_percent) = (9, 25);
+        assert_eq!([rig.run(10, 0.0, |_| WELL), rig.run(10, 0.0, |_| WELL)], [Some(50), None]);
     }
 
     #[test]
