@@ -81,8 +81,8 @@ $('view').onpointerdown = ({ offsetX, offsetY, target: { clientWidth } }) => {
   const [nearest] = onScreen.toSorted((a, b) => Math.hypot(...miss(a)) - Math.hypot(...miss(b)));
   if (!nearest) return;
   // Each neighbour is drawn at a moment of its own, so a shot names that of the one it is meant for.
-  const { position_m, world_time } = nearest.pose;
-  steer({ position_m: miss(nearest).map((metres, along) => position_m[along] + metres), world_time });
+  const { position_m, guessed_m = [0, 0, 0], world_time } = nearest.pose;
+  steer({ position_m: miss(nearest).map((metres, along) => position_m[along] - guessed_m[along] + metres), world_time });
   steer();
 };
 
