@@ -108,9 +108,9 @@ pub(super) fn read_differences(
     session: SessionId,
 ) -> Result<Sighting, Rejected> {
     let tick = view_tick.wrapping_add(bits.signed(codes.tick)? as u32);
-    let (mut position_mm, mut appearance, outfit) = Default::default();
+    let (mut position_mm, outfit) = Default::default();
     codes.add_errors(bits, &mut position_mm)?;
-    codes.add_differences(bits, &mut appearance)?;
+    let appearance = codes.read_differences(bits)?;
     Ok(Sighting { session, tick, position_mm, appearance, outfit })
 }
 

@@ -104,13 +104,18 @@ impl<'a> BitReader<'a> {
 
     /// At least the next [`WORD`] bits.
     #[inline(always)]
-    fn peek(&self) -> u64 {
+    pub fn peek(&self) -> u64 {
         let rest = self.bytes.get(self.at / 8..).unwrap_or_default();
         let word = match rest.first_chunk() {
             Some(word) => u64::from_le_bytes(*word),
             None => rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)),
         };
         word >> (self.at % 8)
+    }
+
+    #[inline(always)]
+    pub fn pass(&mut self, count: u32) {
+        self.at += count as usize;
     }
 
     #[inline(always)]
@@ -142,14 +147,12 @@ impl<'a> BitReader<'a> {
     pub fn signed(&mut self, order: u32) -> Result<i64, Rejected> {
         let word = self.peek();
         let zeros = word.trailing_zeros();
-        let kept = order + zeros.saturating_sub(1);
-        let zigzag = if zeros + 1 + kept <= WORD {
-            self.at += (zeros + 1 + kept) as usize;
-            low_bits(word >> (zeros + 1), kept) | u64::from(zeros > 0) << kept
-        } else {
-            self.long(order)?
-        };
-        Ok(((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()).cast_signed())
+        if 2 * zeros + order >= WORD {
+            return self.long(order).map(|it| undo_zigzag(it).cast_signed());
+        }
+        let (value, count) = read_short_code(word, zeros, order);
+        self.pass(count);
+        Ok(value.cast_signed())
     }
 
     #[cold]
@@ -166,6 +169,19 @@ pub(super) const fn short_code(zigzag: u64, order: u32) -> (u64, u32) {
     let zeros = (u64::BITS - zigzag.leading_zeros()).saturating_sub(order);
     let kept = order + zeros.saturating_sub(1);
     ((low_bits(zigzag, kept) << 1 | 1) << zeros, zeros + 1 + kept)
+}
+
+/// The value of the code that `word` begins with, after so many `zeros`, and its count of bits.
+#[inline(always)]
+pub(super) fn read_short_code(word: u64, zeros: u32, order: u32) -> (u64, u32) {
+    let kept = order + zeros.saturating_sub(1);
+    let zigzag = low_bits(word >> (zeros + 1), kept) | u64::from(zeros > 0) << kept;
+    (undo_zigzag(zigzag), zeros + 1 + kept)
+}
+
+#[inline(always)]
+fn undo_zigzag(zigzag: u64) -> u64 {
+    (zigzag >> 1) ^ (zigzag & 1).wrapping_neg()
 }
 
 #[inline(always)]

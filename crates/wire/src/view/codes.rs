@@ -1,7 +1,7 @@
 //! The codes that one view uses for each field. The engine does not know what an appearance's bytes
 //! mean, so each view's are fitted to the errors of the view before.
 
-use super::bits::{BitReader, BitWriter, short_code};
+use super::bits::{BitReader, BitWriter, read_short_code, short_code};
 use crate::Rejected;
 
 /// For a byte of the appearance, besides the orders below them: its difference takes eight bits, or none.
@@ -128,18 +128,26 @@ impl Codes {
     }
 
     #[inline(always)]
-    pub(super) fn add_differences(
-        &self,
-        bits: &mut BitReader,
-        to: &mut [u8; 8],
-    ) -> Result<(), Rejected> {
-        for (byte, code) in to.iter_mut().zip(self.bytes) {
-            *byte = byte.wrapping_add(match code {
-                RAW => bits.take(8) as u8,
-                STILL => 0,
-                order => bits.signed(order.into())? as u8,
-            });
+    pub(super) fn read_differences(&self, bits: &mut BitReader) -> Result<[u8; 8], Rejected> {
+        let (mut all, mut longest) = (0, 0);
+        // As they were written, three at a time.
+        for group in [0..3, 3..6, 6..8] {
+            let (word, mut used) = (bits.peek(), 0);
+            for at in group {
+                let (rest, order) = (word >> used, u32::from(self.bytes[at]));
+                let (difference, count) = match self.bytes[at] {
+                    RAW => (rest, 8),
+                    STILL => (0, 0),
+                    _ => {
+                        let zeros = (rest | 1 << 9).trailing_zeros();
+                        longest = longest.max(zeros + order);
+                        read_short_code(rest, zeros, order)
+                    }
+                };
+                (all, used) = (all | (difference & 0xff) << (8 * at), used + count);
+            }
+            bits.pass(used);
         }
-        Ok(())
+        (longest <= 8).then_some(all.to_le_bytes()).ok_or(Rejected::Malformed)
     }
 }
