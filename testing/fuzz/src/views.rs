@@ -1,7 +1,7 @@
 //! Real view servers and a real watcher, with the feed and both directions open to the fuzzer.
 
 use arbitrary::Arbitrary;
-use surefoot_view::{FigureNews, Frame, Revision};
+use surefoot_view::{FigureNews, Frame, Revision, World};
 use surefoot_wire::view::{CodedView, MAX_HANDLES, Roster};
 
 use crate::edit::Edit;
@@ -57,6 +57,7 @@ enum Move {
 /// longer than that packet.
 pub fn views(bytes: &[u8]) {
     let mut rig = Rig::new(2, (0..40).map(|place| [place * 3_000, 0, 0]));
+    rig.servers.iter_mut().for_each(|it| it.world = World::with_rewinds());
     rig.run(30, |_| {});
     let (key, mut roster) = (rig.pass.key, Roster::default());
     for next in crate::script(bytes, MOVES) {
