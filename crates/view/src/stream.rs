@@ -46,6 +46,7 @@ pub(crate) struct Workshop {
     chooser: Chooser,
     shown: Vec<Chosen>,
     queue: Vec<Urgency>,
+    places: Vec<u16>,
     path: Path,
     entries: Box<EntryBuffer>,
 }
@@ -86,8 +87,15 @@ struct Sent {
 
 impl Default for Workshop {
     fn default() -> Workshop {
-        let (chooser, shown, queue, path) = Default::default();
-        Workshop { chooser, shown, queue, path, entries: Box::new([0; size_of::<EntryBuffer>()]) }
+        let (chooser, shown, queue, places, path) = Default::default();
+        Workshop {
+            chooser,
+            shown,
+            queue,
+            places,
+            path,
+            entries: Box::new([0; size_of::<EntryBuffer>()]),
+        }
     }
 }
 
@@ -188,8 +196,8 @@ impl Stream {
             self.drop_the_unseen(sight);
         }
         self.handles.trim();
-        let (schedule, mut mentioned) = (self.schedule(quota), self.handles.gone);
-        let (due, unsent) = self.most_urgent(&schedule, &mut shop.queue);
+        let (schedule, mut mentioned) = (self.schedule(quota, &mut shop.places), self.handles.gone);
+        let (due, unsent) = self.most_urgent(&schedule, quota, &mut shop.queue);
         // Thousands of clients' baselines fit no cache. All that this view needs is asked for at once.
         for handle in due.iter().map(|it| it.handle()) {
             mentioned.insert(handle);
@@ -266,7 +274,7 @@ impl Stream {
         (8 * bytes.max(0) as usize).saturating_sub(8 * VIEW_OVERHEAD_BYTES + self.handles.len())
     }
 
-    fn schedule(&self, quota: Quota) -> Schedule {
+    fn schedule(&self, quota: Quota, places: &mut Vec<u16>) -> Schedule {
         // However small the budget, half of it is left for the others.
         let foremost = FOREMOST.min(self.bits_in(quota.income_bytes()) / self.update_bits / 2);
         Schedule {
@@ -275,21 +283,38 @@ impl Stream {
             core: CORE.min(quota.nearest) as u16,
             core_patience: quota.turns(LOWEST_RATE),
             patience: quota.turns(OVERDUE_AFTER),
+            welcome: self.welcome(self.bits_in(quota.income_bytes()) / self.whole_bits / 3, places),
         }
+    }
+
+    /// The place before which there are so many newcomers beyond the core.
+    fn welcome(&self, count: usize, places: &mut Vec<u16>) -> u16 {
+        places.clear();
+        self.handles.held.for_each(self.handles.len(), |handle| {
+            let Held { was_sent, place, .. } = self.handles.all[handle];
+            places.extend((!was_sent && usize::from(place) >= CORE).then_some(place));
+        });
+        if places.len() > count { *places.select_nth_unstable(count).1 } else { u16::MAX }
     }
 
     /// As many handles as this view can afford, in no order, and how many have never been sent.
     fn most_urgent<'a>(
         &self,
         schedule: &Schedule,
+        quota: Quota,
         queue: &'a mut Vec<Urgency>,
     ) -> (&'a [Urgency], usize) {
-        let (mut strangers, mut wholes, mut unsent) = (0, 0, 0);
+        let (mut strangers, mut wholes, mut unsent, mut pressing) = (0, 0, 0, 0);
         queue.clear();
         self.handles.held.for_each(self.handles.len(), |handle| {
             let held = &self.handles.all[handle];
             strangers += usize::from(schedule.is_stranger(held));
             wholes += usize::from(schedule.is_stranger(held) | !held.was_sent);
+            pressing += usize::from(
+                schedule.is_stranger(held)
+                    | schedule.is_late(held)
+                    | (held.place < schedule.foremost),
+            );
             unsent += usize::from(!held.was_sent);
             queue.push(schedule.urgency(held, handle));
         });
@@ -300,7 +325,10 @@ impl Stream {
             rest.map_or(bits / self.whole_bits, |rest| wholes + rest / self.update_bits)
         };
         let on_credit = buys(self.allowance_bytes + CREDIT_BYTES, strangers);
+        // So little is borrowed for the late that no turn is left out for it.
+        let in_advance = buys(self.allowance_bytes + quota.income_bytes() / 2, strangers);
         let count = buys(self.allowance_bytes, wholes)
+            .max(in_advance.min(pressing))
             .max(on_credit.min(strangers.max(schedule.foremost.into())));
         let first = queue.len().saturating_sub(count);
         if (1..queue.len()).contains(&first) {

@@ -15,6 +15,8 @@ pub(crate) struct Schedule {
     pub core_patience: u32,
     /// Anybody who has waited so long is overdue.
     pub patience: u32,
+    /// A newcomer before this place is overdue. The others must leave the core its turns.
+    pub welcome: u16,
 }
 
 /// A handle, below its class, and its rank within that.
@@ -26,10 +28,11 @@ const RANK_BITS: u32 = 18;
 const _: () = assert!(MAX_HANDLES <= 1 << HANDLE_BITS);
 
 /// The classes. The highest goes first, and the lowest by its wait over the square of its place.
-const CORE: u32 = 1;
-const OVERDUE: u32 = 2;
-const FOREMOST: u32 = 3;
-const OWED: u32 = 4;
+const NEW: u32 = 1;
+const CORE: u32 = 2;
+const OVERDUE: u32 = 3;
+const FOREMOST: u32 = 4;
+const OWED: u32 = 5;
 /// The core reaches a little further here, for those who come into it between two choices.
 const CORE_SLACK: u16 = 4;
 
@@ -40,17 +43,26 @@ impl Schedule {
         (it.place < self.core) & it.base.is_none()
     }
 
+    /// Whether it has been overdue for a whole view.
+    #[inline]
+    pub fn is_late(&self, it: &Held) -> bool {
+        it.was_sent & (self.number - it.sent_in > self.patience)
+    }
+
     /// It has no branches, since the handles are in no order.
     #[inline]
     pub fn urgency(&self, it: &Held, handle: usize) -> Urgency {
-        let is_missed = !it.was_sent | it.is_lost;
-        let waited = (self.number - it.sent_in + self.patience * u32::from(is_missed)).min(127);
+        // Newcomers go by their places alone: one who has waited long is likely to be leaving again.
+        let waited = (self.number - it.sent_in) * u32::from(it.was_sent)
+            + self.patience * u32::from(!it.was_sent | it.is_lost);
+        let (waited, is_welcome) = (waited.min(127), it.was_sent | (it.place < self.welcome));
         let is_foremost = it.place < self.foremost;
         let is_core = (it.place < self.core + CORE_SLACK) & (waited >= self.core_patience);
         let class = (OWED * u32::from(self.is_stranger(it) | (is_foremost & it.is_favoured)))
             .max(FOREMOST * u32::from(is_foremost))
-            .max(OVERDUE * u32::from(waited >= self.patience))
-            .max(CORE * u32::from(is_core));
+            .max(OVERDUE * u32::from(is_welcome & (waited >= self.patience)))
+            .max(CORE * u32::from(is_core))
+            .max(NEW * u32::from(!it.was_sent));
         let by_place = u32::from(!it.place) % (1 << HANDLE_BITS);
         let by_wait = (waited * u32::from(class < FOREMOST)) << HANDLE_BITS | by_place;
         let place = f32::from(it.place + 1);
