@@ -133,9 +133,12 @@ impl<'a> BitReader<'a> {
     /// Takes the next bit only if it is 0, and says whether it was.
     #[inline(always)]
     pub fn pass_zero(&mut self) -> bool {
-        let is_zero = self.peek() & 1 == 0;
-        self.at += usize::from(is_zero);
-        is_zero
+        // Rust 1.95's release builds lose the bit if the result of this test is both added and returned.
+        if self.peek() & 1 == 1 {
+            return false;
+        }
+        self.at += 1;
+        true
     }
 
     pub fn wide(&mut self, count: u32) -> u64 {
