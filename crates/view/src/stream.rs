@@ -304,30 +304,40 @@ impl Stream {
         quota: Quota,
         queue: &'a mut Vec<Urgency>,
     ) -> (&'a [Urgency], usize) {
-        let (mut strangers, mut wholes, mut unsent, mut pressing) = (0, 0, 0, 0);
+        let (mut strangers, mut pressing, mut unsent) = (0, 0, 0);
+        // In the order of their turns: the due who are sent whole, the other due, and the other newcomers.
+        let mut groups = [0; 3];
         queue.clear();
         self.handles.held.for_each(self.handles.len(), |handle| {
             let held = &self.handles.all[handle];
-            strangers += usize::from(schedule.is_stranger(held));
-            wholes += usize::from(schedule.is_stranger(held) | !held.was_sent);
+            let (urgency, is_stranger) =
+                (schedule.urgency(held, handle), schedule.is_stranger(held));
+            let is_whole = is_stranger | !held.was_sent;
+            strangers += usize::from(is_stranger);
             pressing += usize::from(
-                schedule.is_stranger(held)
-                    | schedule.is_late(held)
-                    | (held.place < schedule.foremost),
+                is_stranger | schedule.is_late(held) | (held.place < schedule.foremost),
             );
             unsent += usize::from(!held.was_sent);
-            queue.push(schedule.urgency(held, handle));
+            groups[0] += usize::from(urgency.is_due() & is_whole);
+            groups[1] += usize::from(urgency.is_due() & !is_whole);
+            groups[2] += usize::from(!urgency.is_due() & is_whole);
+            queue.push(urgency);
         });
-        // Strangers come first, and other newcomers soon after.
-        let buys = |bytes: isize, wholes: usize| {
-            let bits = self.bits_in(bytes);
-            let rest = bits.checked_sub(wholes * self.whole_bits);
-            rest.map_or(bits / self.whole_bits, |rest| wholes + rest / self.update_bits)
+        let buys = |bytes: isize, groups: [usize; 3]| {
+            let (mut bits, mut count) = (self.bits_in(bytes), 0);
+            let prices = [self.whole_bits, self.update_bits, self.whole_bits];
+            for (size, price) in groups.into_iter().zip(prices) {
+                if bits < size * price {
+                    return count + bits / price;
+                }
+                (bits, count) = (bits - size * price, count + size);
+            }
+            count + bits / self.update_bits
         };
-        let on_credit = buys(self.allowance_bytes + CREDIT_BYTES, strangers);
+        let on_credit = buys(self.allowance_bytes + CREDIT_BYTES, [strangers, 0, 0]);
         // So little is borrowed for the late that no turn is left out for it.
-        let in_advance = buys(self.allowance_bytes + quota.income_bytes() / 2, strangers);
-        let count = buys(self.allowance_bytes, wholes)
+        let in_advance = buys(self.allowance_bytes + quota.income_bytes() / 2, [strangers, 0, 0]);
+        let count = buys(self.allowance_bytes, groups)
             .max(in_advance.min(pressing))
             .max(on_credit.min(strangers.max(schedule.foremost.into())));
         let first = queue.len().saturating_sub(count);

@@ -73,6 +73,12 @@ impl Schedule {
 }
 
 impl Urgency {
+    /// Whether it goes before the newcomers who are not yet welcome.
+    #[inline]
+    pub fn is_due(self) -> bool {
+        self.0 >> (RANK_BITS + HANDLE_BITS) > NEW
+    }
+
     #[inline]
     pub fn handle(self) -> usize {
         self.0 as usize % (1 << HANDLE_BITS)
