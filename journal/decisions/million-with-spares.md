@@ -9,3 +9,5 @@ Since [the last fleet](fleet-with-spares.md), generators are cheaper and no long
 3. Do 200,000 stay on time through real relays? Does a million on twenty servers degrade without collapse? Each takes 140 of the same machines.
 
 All are in `plans/million.toml`.
+
+Before the large fleet, 25 machines try a fifth of each of the last two, to size the generators and to find what breaks: five servers with 38,500 relayed players, and four with 200,000.
