@@ -34,7 +34,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Where a datagram is dear](decisions/dear-datagrams.md) | Which periods, neighbours and priorities suit a fleet of VMs, and what grows with its size | Current |
 | [Pressure](decisions/pressure.md) | One measure and one table of reactions, the law that steers slowed time, the network's limit, and troubles that all share | Current |
 | [Near the limit](decisions/no-ejection-for-lateness.md) | Why lateness no longer ejects, how balance and admission were calmed, and what poor links lose across a throttle | Partly superseded by [stepping-aside](decisions/stepping-aside.md) and [the-reserve](decisions/the-reserve.md) |
-| [Bad machines](decisions/bad-machines.md) | One measure that moves players off a late worker and back, what relays add to it, and why admission no longer takes a dip for a limit | Current |
+| [Bad machines](decisions/bad-machines.md) | One measure that moves players off a late worker and back, what relays add to it, why a noisy fleet moves a step at a time, and why admission no longer takes a dip for a limit | Current |
 | [Seeing lateness](decisions/seeing-lateness.md) | Each server's share of inputs on time, and its cause, without asking a client | Current |
 | [Quarantine](decisions/quarantine.md) | A bug in the game costs one player, and one server at most | Partly superseded by [sealed-disks](decisions/sealed-disks.md) |
 | [Checked replays](decisions/checked-replays.md) | A digest with every step, so that a build with other rules cannot change history | Current |

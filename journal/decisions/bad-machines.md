@@ -74,7 +74,62 @@ The fleet itself swings, but with moves the workers waited for a core for 25% of
 were late from load, and halved their limits in turn: 109 limits fell, while the usual lateness was 1 to 6%. **85% busy is no proof of room on such machines.** Limits were also lifted whenever half of the fleet was not calm, probation or not.
 
 So a fleet in which a third break T1 now counts as noisy. There a worker must be late alone for 15 s, an eighth at most are limited, each waits a minute, and balance is four times as lax. A limit is lifted early only if half of the others are overloaded.
-**No fleet has run these rules.** Of that run's refusals, 52,231 were `at_capacity` and 300 `overloaded`. So the cause is the measured limit, and not the network's, as we guessed below.
+The next fleet still moved 668 shards, and [the rules below](#a-step-at-a-time) have replaced these. Of that run's refusals, 52,231 were `at_capacity` and 300 `overloaded`. So the cause is the measured limit, and not the network's, as we guessed below.
+
+## A step at a time
+
+### The model
+
+`--story bad-machines --noise 1` has the noise of [those fleets](fleet-with-spares.md). In their run without moves, three quarters of the servers made 0.1 to 4% of inputs late by their own causes, and the rest 8 to 40%.
+A machine stays as it is for 20 to 180 s, and has a few bad seconds about once a minute. Half of its cost is its players, and half is the peers and generators that it talks to. Lateness grows with the sixth power of that cost, since twice the players had made a bare imitation of our traffic about ten times as late.
+So one foreign shard makes a worker three times as late, and an empty bad machine looks well. That is harsh, and a guess: no fleet has varied only one of these. Generators' own stalls are left out.
+
+A run takes over a minute, so we chose the design in a throwaway model of 26 workers with no packets. It also had a mild case, with the second power. Each cell is the mean of 24 seeds of two minutes: the percent late, and the moves for each shard.
+
+| Design | Harsh | Harsh, a quarter of the noise | Mild |
+| --- | --- | --- | --- |
+| No moves | 6.3; 0 | 1.58; 0 | 6.3; 0 |
+| Empty a late worker into the better half, a shard each in 10 s, and keep it out for a minute | 10.2; 0.82 | 3.67; 0.80 | 4.2; 0.82 |
+| Halve it instead | 6.8; 0.44 | 1.94; 0.39 | 4.3; 0.55 |
+| The same, and keep it out for 10 s | 6.0; 0.55 | 1.68; 0.43 | 3.8; 0.66 |
+| One shard, measure again, and bring it home; judged over 20 s | 4.9; 0.26 | 1.31; 0.21 | 4.4; 0.35 |
+| The same with half of its shards | 5.1; 0.45 | 1.37; 0.41 | 4.0; 0.50 |
+| **One shard, judged over 5 s, and 20 s of rest** | **4.7; 0.46** | **1.27; 0.44** | **3.9; 0.58** |
+
+**We had meant to make moves few and decisive, with a slow return. That lost to no moves at all.** The first shard that leaves takes most of a machine's lateness with it, the last takes almost none, and each costs its taker the same.
+Without the takers' pause, emptying was 22.6% late, with 4.6 moves a shard. With it, but with any shard coming back in place of the worker's own, it was 12.5% against 10.1%. Those three had 40 seeds. A follower was as good a taker as the best worker anywhere.
+
+### In the simulator
+
+These are seeds 0 to 3, with `--servers 14`. We tuned on the same four.
+
+| | Late, % | Mean | Moves a shard |
+| --- | --- | --- | --- |
+| No moves | 13.4, 12.6, 6.2, 10.8 | 10.7 | 0 |
+| The rules of `c917e6fb` | 21.1, 18.0, 12.2, 31.8 | 20.8 | 0.97 |
+| Steps, with the old test for noise | 14.5, 10.4, 6.7, 12.3 | 11.0 | 1.17 |
+| Noisy at once from a median of 0.2% | 12.3, 8.8, 7.6, 10.4 | 9.8 | 0.90 |
+| And 4 s of patience, and no balance under 1.5 times the mean (`7820be32`) | 10.9, 8.3, 5.1, 9.1 | 8.3 | 0.34 |
+| And steps and rests that double | 11.1, 10.0, 5.4, 11.8 | 9.6 | 0.33 |
+| **Only the steps double** | 10.9, 8.9, 5.1, 9.6 | 8.6 | 0.36 |
+
+The weak point is the first seconds of noise, in which the fleet still seems quiet and a bad machine is emptied. With ten servers and 25 timed seconds, `7820be32` was later than no moves in two seeds of four, one of them for that reason.
+
+### On a fleet
+
+200,000 players on 26 VMs of family 26, one run each, with the rules of `7820be32`. Nobody was refused.
+
+| | On time | The worst server | Median | Moves for lateness; for balance |
+| --- | --- | --- | --- | --- |
+| With moves | 98.1% | 90.6% | 7.65 ms | 288; 563, of 468 shards |
+| Without, some minutes later | 96.3% | 81.4% | 6.6 ms | None |
+
+So moves halved the lateness, cost a millisecond, and were five times as many as in the model. That fleet was quieter than the model's, and counted as noisy only from 20 to about 110 s. Outside that time 37 workers were emptied, and balance evened their takers out, and then refilled them from anybody.
+The same four servers were late again and again, one of them with few players, so it was nearer the mild case.
+
+We then halved the threshold for noise and doubled its memory, let steps double, and held balance back in quiet fleets too. **No fleet of this size has run those three changes.**
+
+A fresh seed also showed one cause of the slow server's relapses. Its sessions rose at once when shards came back, and its busy time 0.4 s later, so it took itself for recovered. A limit now rises only 1.5 s after the last shard came.
 
 ## Wrong guesses
 

@@ -136,3 +136,30 @@ That margin is thin, and in `store-kill` the survivors were often not calm. So w
 It was not kept, since no run on quiet cores had broken T1 without it, and none could be made with it.
 
 A process that starts meanwhile has never seen the whole fleet, and keeps more room than it needs.
+
+## Where passes are dear
+
+On [shared VMs](fleet-with-spares.md), admission refused 10,000 to 29,000 of 200,000 logins at workers that later carried them all. Placement had left those servers with very different loads, which shows the cost's shape. These are servers of runs 1 and 4, in percent of a worker's time:
+
+| Sessions a worker | 500 | 1,100 | 1,700 | 2,100 | 2,600 | 3,200 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Running | 16 | 26 | 33 | 37 | 39 | 43 |
+| Waiting for a core | 9 | 12 | 16 | 19 | 22 | 25 |
+
+That is about a square root. In a ramp the average lags by a seventh of the sessions, so a limit in plain proportion was reached at about 65% of the core. The fleet's override needed 15% of room by the same estimate, and so failed with it.
+
+A loop whose passes cost a share *f* when it is idle, and whose packets need *L*, is busy for *f* + (1 − *f*) *L*. It is full only when *L* is 1. So *L* is what a failure multiplies.
+
+| How to learn *f* | |
+| --- | --- |
+| Regress a pass's time on the gap before it | Needs no history. But bundles come at a steady pace, so a long pass is followed by a short one, and the error is on the unsafe side. Not built |
+| Take the busy time with few sessions | A storm's logins would pass for it. Not built |
+| Bound a rival by the machine's idle time | It would take a worker from 78% to about 68% here. It needs the server's loop to read `/proc/stat`. Not built |
+| **Compare with the worker's own use at half the sessions, if it grew slowly then** | Chosen. It counts for half of the share at most, and the percentages already allow for 15% |
+
+A worker that has no such history admits as before. That includes the lab's capacity trials, whose ramps take seconds, so their [calibration](../../reports/admission.md) stands, and says nothing of this rule.
+
+Two more changes apply only to large fleets. From 28 servers up, half of the takeover's cost is kept free, since its second disturbs a quarter of the servers at most. The override's margin shrinks with the root of the number of servers. Both are reasoned, and not measured.
+
+With the table's costs, the unit test's worker closes above 3,500 sessions among 26 servers, and between 3,700 and 4,500 among 100. The next fleet refused none of 200,000, in two runs, but its machines were faster.
+Five slower servers still refused 4,991 of 38,500 at first, with a ramp of seconds and one server ejected. **No kill has been run at a load that only these rules admit.**
