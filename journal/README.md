@@ -152,6 +152,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Views](decisions/views.md) | How the world is divided with no coordinator, and why a view server holds no token secret | Partly superseded by [view-budget](decisions/view-budget.md) |
 | [Offers](decisions/offers.md) | How bodies reach a player's owner, why they have a request of their own, and what a round costs | Current |
 | [Riding](decisions/riding.md) | Why a rider is shown on its mount and saved behind it, and where it lands | Current |
+| [Contact in the bindings](decisions/contact-bindings.md) | How a step in C reaches the slide, and why the game in the browser is Hockey | Current |
 | [A view as a budget](decisions/view-budget.md) | Two baselines for each neighbour, codes that fit themselves, priorities by a sweep, the delay, and how contact will use it | Partly superseded by [view-paths](decisions/view-paths.md) |
 | [Giving back what the budget took](decisions/view-paths.md) | Bends, so that rewinds match every neighbour; shots at guessed bodies; the hidden; the nearest 32; and the last bytes | Current |
 | [What a view server may believe](decisions/view-origins.md) | How a view server follows patches and new clusters, and which builds may serve views | Current |

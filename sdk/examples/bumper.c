@@ -3,7 +3,7 @@
 
 #include "bumper.h"
 
-enum { SPEED = 50, EDGE = 20000, CLIMBS_ACROSS = 200 };
+enum { SPEED = 50, EDGE = 20000, CLIMBS_ACROSS = 200, ROUNDING = 16 };
 
 /* The backend's command: put the player down at a point. */
 typedef struct Drop {
@@ -96,6 +96,28 @@ static void command(const void *world, void *state, const void *bytes) {
     me->is_riding = false;
 }
 
+/* The rest is for the lab. */
+
+static void play(const void *world, void *memory, uint64_t seed, bool active, const void *state, void *input) {
+    (void)world, (void)state;
+    uint64_t turn = seed + ++*(uint64_t *)memory;
+    *(BumperInput *)input = (BumperInput){(uint8_t)(turn / 2), active ? 255 : 0, turn / 300 % 3 * BUMPER_CARRY, 0};
+}
+
+static void sample_command(const void *world, uint64_t seed, void *bytes) {
+    (void)world;
+    *(Drop *)bytes = (Drop){(int32_t)(seed % EDGE), (int32_t)(seed / EDGE % EDGE)};
+}
+
+/* A rider catches up with its mount in jumps, and may have got on and off between two states. */
+static const char *check_limits(const void *world, const void *before, const void *after, uint64_t steps) {
+    (void)world;
+    const BumperState *from = before, *to = after;
+    if (inside(to->x) != to->x || inside(to->z) != to->z) return "bounds";
+    bool is_fast = llabs((int64_t)to->x - from->x) > SPEED + ROUNDING || llabs((int64_t)to->z - from->z) > SPEED + ROUNDING;
+    return steps == 1 && !to->is_riding && is_fast ? "speed" : NULL;
+}
+
 const SurefootRules *surefoot_rules(void) {
     static const SurefootRules rules = {
         .abi_version = SUREFOOT_ABI_VERSION,
@@ -108,6 +130,9 @@ const SurefootRules *surefoot_rules(void) {
         .position = position,
         .filler = filler,
         .command = command,
+        .play = play,
+        .sample_command = sample_command,
+        .check_limits = check_limits,
         .has_clock = true,
         .clock_offset = offsetof(BumperState, clock),
         .contact = {

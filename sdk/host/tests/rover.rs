@@ -64,6 +64,13 @@ fn the_lab_judges_it_with_either_size_of_input() {
 }
 
 #[test]
+fn the_lab_replays_rules_with_contact() {
+    let studio = Studio::new();
+    let game = studio.cc("bumper.so", "-shared -fPIC sdk/examples/bumper.c", &[]);
+    assert!(run(hosting(LAB, &game).arg("determinism"), 0).contains("every replay matched"));
+}
+
+#[test]
 fn the_lab_catches_rules_that_remember() {
     let studio = Studio::new();
     let source = std::fs::read_to_string(studio::root().join("sdk/examples/rover.c")).unwrap();
