@@ -22,6 +22,8 @@ The table gains `contact` and `riding` at its end, within version 6, which is un
 No binding needed new code to predict, since `Client::push_input` names the offer. They gained only questions: the near bodies, a rider's mount and the count of marks.
 `sdk/tests/contact.test.js` has one scene for all of them. A player runs into a guard, leans on it and climbs on. Chromium (through a kill, at a round trip of 105 ms), C, C#, Bevy and a game with rules in C each stopped at exactly 800 mm, with no correction and no mark.
 
+A script then chased the nearest of 20 bots in Chromium for 18 s, at 105 ms, and touched one in 54% of its samples. It had 14 corrections, of 1.0 m in all, and 22 marked steps. That was one run, of a debug build on four busy cores. No person has played it.
+
 ## Why the game in the browser is Hockey
 
 Puck's layout is pinned by stored samples and by the C and C# examples. The tutorial instead ends with the edits that give a new game contact, and `new-game.test.js` applies them and plays the result.

@@ -41,7 +41,7 @@ onkeyup = ({ code }) => steer(keys.delete(code));
 onblur = () => steer(keys.clear());
 
 const world = await World.load({ ...FILES, seed: (await client.started).world_seed });
-const { radius_m, boards_m, wall_m, door_m } = world.query();
+const { radius_m, boards_m, wall_m, door_m, door_every_m } = world.query();
 const { width, height } = $('view');
 const pen = $('view').getContext('2d');
 
@@ -54,7 +54,8 @@ function drawRink([x, , z]) {
     pen.fillRect(-boards_m, 2 * Math.round(z / 2) + away, 2 * boards_m, 0.03);
   }
   pen.fillStyle = '#2c3f52';
-  for (const side of [-1, 1]) pen.fillRect(-wall_m, side * door_m, 2 * wall_m, side * (boards_m - door_m));
+  const door = door_every_m * Math.round(z / door_every_m);
+  for (const side of [-1, 1]) pen.fillRect(-wall_m, door + side * door_m, 2 * wall_m, side * (door_every_m - 2 * door_m));
 }
 
 /** A rider is above the ice, and is drawn small so that its mount shows. */

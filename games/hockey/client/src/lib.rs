@@ -63,6 +63,7 @@ impl Page for HockeyPage {
             "radius_m": radius_m,
             "boards_m": metres(rink::HALF_WIDTH) + radius_m,
             "wall_m": metres(rink::WALL_REACH) - radius_m,
+            "door_every_m": metres(rink::DOOR_EVERY),
             "door_m": metres(rink::DOOR_REACH) + radius_m,
         }))
     }
