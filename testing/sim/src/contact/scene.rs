@@ -119,6 +119,7 @@ fn population(part: Part, share: f64, rng: &mut Rng) -> Population {
         join_s: Span::between(join_s, join_s + 0.2),
         honest: !part.cheats(),
         behaviour: part.cheats().then_some(if is_sleeper { FastClock } else { cheat }),
+        send_hz: is_sleeper.then_some(Span::exactly(1_000.0)),
         hold_s: Span::between(0.2, 0.6),
         every_s: Span::between(0.6, 1.0),
         ..Population::default()
