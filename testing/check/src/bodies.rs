@@ -126,41 +126,16 @@ pub(crate) fn check_unmarked<G: Game>(
     }
 }
 
-/// [`find_path`], with each guess at what the steps knew. The `ticks` are left with the one that leads there.
+/// [`find_path`], with each guess at what the steps knew, the likeliest first. The `ticks` are left with the one that leads there.
 pub(crate) fn find_path_by_guesses<G: Game>(
     game: &G,
-    known: (&Bodies, &Told),
+    (heard, told): (&Bodies, &Told),
     from: (Tick, &G::State),
     (ticks, limits): (&mut [Options<G>], (usize, bool)),
     is_goal: &dyn Fn(&G::State) -> bool,
 ) -> Option<(Vec<Step<G::Input>>, G::State)> {
-    guesses(game, known, from, ticks).into_iter().find_map(|guess| {
-        ticks.iter_mut().zip(guess).for_each(|(options, it)| options.bodies = it);
-        match find_path(game, from.1, ticks, limits, is_goal) {
-            Path::Found(steps, end) => Some((steps, end)),
-            Path::None | Path::TooMany => None,
-        }
-    })
-}
-
-/// What the `ticks` that follow `from` may have known, if more than the offers that their inputs name. The
-/// likeliest comes first.
-fn guesses<G: Game>(
-    game: &G,
-    (heard, told): (&Bodies, &Told),
-    (start, from): (Tick, &G::State),
-    ticks: &[Options<G>],
-) -> Vec<Vec<Bodies>> {
-    let Some((contact, world)) = game.contact().zip(game.surroundings()) else { return Vec::new() };
-    let mut guesses = Vec::new();
-    let each_told = || (1..=ticks.len() as u64).map(|nth| told.get(&(start + nth)));
-    let tellers = each_told().flatten().map(Vec::len).max().unwrap_or(0);
-    for nth_last in 0..tellers {
-        let pick = |all: &Vec<Bodies>| all[all.len().saturating_sub(nth_last + 1)].clone();
-        guesses.push(each_told().map(|it| it.map_or(Bodies::full([]), pick)).collect());
-    }
-
-    let mut time = world.time(bytes_of(from));
+    let (contact, world) = game.contact().zip(game.surroundings())?;
+    let mut time = world.time(bytes_of(from.1));
     let times = Vec::from_iter(ticks.iter().map(|options| {
         for (_, update) in &options.world_updates {
             time = if let WorldUpdate::SetTime(set) = update { *set } else { time };
@@ -168,22 +143,38 @@ fn guesses<G: Game>(
         time = time + 1;
         time
     }));
-    let seen = contact.touch(bytes_of(from)).seen();
+    let mut attempt = |guess: &dyn Fn(usize) -> Bodies| {
+        ticks.iter_mut().enumerate().for_each(|(at, options)| options.bodies = guess(at));
+        match find_path(game, from.1, ticks, limits, is_goal) {
+            Path::Found(steps, end) => Some((steps, end)),
+            Path::None | Path::TooMany => None,
+        }
+    };
+
+    let told_at = |at: usize| told.get(&(from.0 + at as u64 + 1));
+    let tellers = (0..times.len()).filter_map(told_at).map(Vec::len).max().unwrap_or(0);
+    for nth_last in 0..tellers {
+        let pick = |all: &Vec<Bodies>| all[all.len().saturating_sub(nth_last + 1)].clone();
+        if let found @ Some(_) = attempt(&|at| told_at(at).map(pick).unwrap_or_default()) {
+            return found;
+        }
+    }
+
+    let seen = contact.touch(bytes_of(from.1)).seen();
     let usable = heard.offers().all().iter().filter(|it| seen <= it.date && it.date <= time);
     let full = Bodies::full(usable.cloned());
     let with = |is_full| Bodies { is_full, ..full.clone() };
-    let known = Vec::from_iter(times.iter().map(|it| with(!heard.surely_lacks_latest(*it))));
-    let cuts = (0..times.len())
-        .filter(|at| known[*at].is_full && heard.surely_latest(times[*at]).is_none());
-    let cut_at = |cut: usize| {
-        let date_at = |at: usize| heard.offers().latest_at(times[at]).map(|it| it.date);
-        let is_cut = |at: usize| at >= cut && date_at(at) == date_at(cut);
-        Vec::from_iter((0..times.len()).map(|at| with(known[at].is_full && !is_cut(at))))
-    };
-    let with_cuts = Vec::from_iter(cuts.rev().take(MOST_CUTS).map(cut_at));
-    guesses.push(known);
-    guesses.extend(with_cuts);
+    let latest = Vec::from_iter(times.iter().map(|time| {
+        let latest = heard.offers().latest_at(*time).map(|it| it.date);
+        latest.filter(|_| !heard.surely_lacks_latest(*time))
+    }));
+    // From a cut on, an offer that nobody heard has replaced the latest that is known.
+    let may_cut = |at: &usize| latest[*at].is_some() && heard.surely_latest(times[*at]).is_none();
+    let cuts = (0..times.len()).rev().filter(may_cut).take(MOST_CUTS).map(Some);
+    let found = [None].into_iter().chain(cuts).find_map(|cut: Option<usize>| {
+        let is_cut = |at| cut.is_some_and(|cut| at >= cut && latest[at] == latest[cut]);
+        attempt(&|at| with(latest[at].is_some() && !is_cut(at)))
+    });
     // A leader drops the offers of a player who rests.
-    guesses.push(vec![Bodies::default(); ticks.len()]);
-    guesses
+    found.or_else(|| attempt(&|_| Bodies::default()))
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use surefoot_game::{Offer, OfferedBody, Playtest, Presence, SessionId, Time};
 use surefoot_load::Report;
 use surefoot_node::admin::{Request, RequestId, Response};
+use surefoot_node::counters::Count;
 use surefoot_view::{Dealer, Frame, OfferSettings, Offerer, ViewServer};
 use surefoot_wire::view::Range;
 use surefoot_wire::{Key, ShardId};
@@ -78,6 +79,7 @@ impl<G: Playtest> World<G> {
         let is_steady = self.now - players.started_at > self.plan.calm + ROUND * 10
             && self.now - self.contact.down_until > OUTAGE;
         self.after(ROUND, Event::ReadBodies);
+        self.judge_replays();
         if self.contact.may_fail && is_steady && self.rng.chance(OUTAGES_A_ROUND) {
             self.outcome.schedule.push((self.now, "the view server crashes".into()));
             (self.contact.process, self.contact.down_until) = (None, self.now + OUTAGE);
@@ -101,6 +103,16 @@ impl<G: Playtest> World<G> {
             self.send_to_leader(shard, Arrival::Request(id, Request::Presences { shard }));
         }
         self.after(FEED_TAKES, Event::MakeOffers);
+    }
+
+    /// Where every server has the same rules, a replay can fail only for want of the leader's offers.
+    fn judge_replays(&mut self) {
+        let threads = self.servers.iter().flat_map(|it| &it.process).flat_map(|it| &it.threads);
+        let mut counters = threads.map(|it| it.worker.counters());
+        if self.plan.other_rules.is_none() && counters.any(|it| it.counts[Count::FailedReplays] > 0)
+        {
+            self.breach("C1", "a player's deferred steps did not replay");
+        }
     }
 
     fn send_to_leader(&mut self, shard: ShardId, arrival: Arrival) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use surefoot_game::fixed::sqrt;
 use surefoot_game::{Presence, SessionId};
-use surefoot_load::scenario::{Behaviour, Ids, Network, Population, Span};
+use surefoot_load::scenario::{Behaviour, Ids, Moments, Network, Population, Span};
 use surefoot_load::{Report, Scenario};
 
 use super::doorway::{CHARGE_TICKS, Part, WALL_MM};
@@ -107,10 +107,16 @@ fn population(part: Part, share: f64, rng: &mut Rng) -> Population {
     let join_s = if matches!(part, Part::Guard | Part::Walker) { 0.0 } else { OTHERS_JOIN_S };
     let cheat = rng.one_of([HoldThenDump, HoldThenDump, FastClock, ExtremeFields, Equivocate]);
     let is_sleeper = part == Part::Sleeper;
-    let returns = is_sleeper || matches!(part, Part::Charger | Part::Cheat) && rng.chance(0.4);
+    let returns = matches!(part, Part::Charger | Part::Cheat) && rng.chance(0.4);
     Population {
         leave_s: returns.then_some(Span::between(3.0, 5.0)),
-        rejoin_after_s: returns.then_some(Span::between(1.2, 3.0)),
+        // Its inputs are too far ahead for a goodbye, so it rests only after the silence of 5 s.
+        forget_everything_at_s: Moments(Vec::from_iter(is_sleeper.then_some(Span::exactly(2.2)))),
+        rejoin_after_s: if is_sleeper {
+            Some(Span::between(5.3, 6.3))
+        } else {
+            returns.then_some(Span::between(1.2, 3.0))
+        },
         name: format!("{part:?}"),
         share,
         network: if is_sleeper { "clean" } else { "far" }.into(),
