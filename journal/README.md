@@ -150,6 +150,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Documents for a stranger](decisions/documents.md) | What moved out of the guides, and where the README's picture and table come from | Current |
 | [Reading the guides as a studio](decisions/reading-the-docs.md) | What a first reader understood, and where the pages misled | Current |
 | [Views](decisions/views.md) | How the world is divided with no coordinator, and why a view server holds no token secret | Partly superseded by [view-budget](decisions/view-budget.md) |
+| [Contact](decisions/contact.md) | Why an offer's name is a field of the input and a mark a field of the state, what a login opened, and what the checker cannot know | Current |
 | [Offers](decisions/offers.md) | How bodies reach a player's owner, why they have a request of their own, and what a round costs | Current |
 | [Riding](decisions/riding.md) | Why a rider is shown on its mount and saved behind it, and where it lands | Current |
 | [Contact in the bindings](decisions/contact-bindings.md) | How a step in C reaches the slide, and why the game in the browser is Hockey | Current |

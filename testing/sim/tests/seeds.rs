@@ -54,7 +54,7 @@ fn players_who_touch_keep_every_promise_and_pass_no_wall() {
         let fixed = Fixed { contact: Some(scene), ..Fixed::default() };
         let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
         summary.failures.values().for_each(|failure| panic!("{failure}"));
-        assert!(summary.contact.bodies_checked > 1_000, "{summary}");
+        assert!(summary.contact.bodies_checked > 500, "{summary}");
         assert!(scene == Scene::Yard || summary.contact.charges.iter().all(|it| *it > 50));
     }
 }

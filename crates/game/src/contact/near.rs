@@ -4,9 +4,20 @@ use std::cell::Cell;
 
 use super::plane::Flat;
 use super::slide::Limits;
-use super::{Contact, Fence, Offer, OfferedBody};
-use crate::WorldTime;
+use super::{Body, Contact, Fence, Offer, OfferedBody};
 use crate::fixed::ONE;
+use crate::{SessionId, WorldTime};
+
+static NO_OFFER: Offer = Offer {
+    own: OfferedBody {
+        session: SessionId(0),
+        time: WorldTime(0),
+        position_mm: [0; 3],
+        body: Body { velocity_mm: [0; 3], data: [0; 6] },
+    },
+    bodies: Vec::new(),
+    fence: None,
+};
 
 /// What [`Game::step_among`](crate::Game::step_among) knows of other players.
 ///
@@ -100,18 +111,17 @@ impl<'a> Near<'a> {
         from: [i64; 3],
     ) -> impl Iterator<Item = NearBody<'a>> + use<'a> {
         let (Contact { width_mm, height_mm, .. }, time) = (self.contact, self.time);
-        offer.into_iter().flat_map(move |offer| {
-            offer.bodies.iter().map(move |saved| {
-                let position_mm = offer.place(saved, width_mm.into(), (from, time));
-                NearBody {
-                    saved,
-                    position_mm,
-                    is_level: position_mm[1].abs_diff(from[1]) < height_mm.into(),
-                    offset: Flat::between(position_mm, from),
-                    width_mm: width_mm.into(),
-                    is_first: offer.own.session < saved.session,
-                }
-            })
+        let offer = offer.unwrap_or(&NO_OFFER);
+        offer.bodies.iter().map(move |saved| {
+            let position_mm = offer.place(saved, width_mm.into(), (from, time));
+            NearBody {
+                saved,
+                position_mm,
+                is_level: position_mm[1].abs_diff(from[1]) < height_mm.into(),
+                offset: Flat::between(position_mm, from),
+                width_mm: width_mm.into(),
+                is_first: offer.own.session < saved.session,
+            }
         })
     }
 

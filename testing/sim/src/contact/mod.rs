@@ -30,6 +30,8 @@ const OUTAGE: Duration = Duration::from_millis(900);
 const OUTAGES_A_ROUND: f64 = 0.01;
 /// By then the body's own client has usually heard of its state.
 const REPLAY_AFTER: Duration = Duration::from_secs(2);
+/// Of the offers, which then have one body replayed. That takes a thousand steps.
+const REPLAYED_SHARE: f64 = 0.05;
 /// The backend's requests count from 1.
 const FIRST_REQUEST: u64 = 1 << 62;
 
@@ -173,7 +175,7 @@ impl<G: Playtest> World<G> {
                 format!("{} was offered {barred:?}, whom it may not touch", offer.own.session),
             );
         }
-        if self.plan.scene != Some(Scene::Gate) {
+        if self.plan.scene != Some(Scene::Gate) && self.rng.chance(REPLAYED_SHARE) {
             let body = self.rng.pick(&offer.bodies);
             self.contact.unreplayed.extend(body.map(|it| (self.now + REPLAY_AFTER, it)));
         }
