@@ -30,6 +30,9 @@ pub(crate) struct Bodies {
 /// For each tick, the offers that leaders say its step went by. A deposed leader's are among them.
 pub(crate) type Told = BTreeMap<Tick, Vec<Bodies>>;
 
+/// The steps of a path, and the state that they lead to.
+type Found<G> = (Vec<Step<<G as Game>::Input>>, <G as Game>::State);
+
 static NO_OFFERS: Offers = Offers::NONE;
 
 impl Bodies {
@@ -133,7 +136,7 @@ pub(crate) fn find_path_by_guesses<G: Game>(
     from: (Tick, &G::State),
     (ticks, limits): (&mut [Options<G>], (usize, bool)),
     is_goal: &dyn Fn(&G::State) -> bool,
-) -> Option<(Vec<Step<G::Input>>, G::State)> {
+) -> Option<Found<G>> {
     let (contact, world) = game.contact().zip(game.surroundings())?;
     let mut time = world.time(bytes_of(from.1));
     let times = Vec::from_iter(ticks.iter().map(|options| {

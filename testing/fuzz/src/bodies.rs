@@ -14,14 +14,17 @@ use surefoot_wire::{Entropy, Key, MAX_PACKET_BYTES, offer};
 const SESSION: SessionId = SessionId(1);
 const KEY: Key = Key([1; 16]);
 
+/// Where a body is from the player, its age, its velocity and its data.
+type Other = ([i16; 2], i8, [i8; 3], [u8; 6]);
+
 #[derive(Arbitrary)]
 enum Move {
     /// An offer as a view server sends it.
     Bytes(Vec<u8>),
     /// One as the log or a Notice has it.
     DatedBytes(Vec<u8>),
-    /// One that is chosen from these bodies: where each is from the player, its age, its velocity and its data.
-    Crowd(Vec<([i16; 2], i8, [i8; 3], [u8; 6])>),
+    /// One that is chosen from these bodies.
+    Crowd(Vec<Other>),
     Steps {
         input: [u8; 4],
         names_newest: bool,
@@ -46,19 +49,16 @@ pub fn bodies(bytes: &[u8]) {
             Move::Crowd(others) => {
                 let own =
                     OfferedBody { session: SESSION, time, position_mm, body: Body::default() };
-                let body =
-                    |(id, ([x, z], age, velocity, data)): (u64, ([i16; 2], i8, [i8; 3], _))| {
-                        OfferedBody {
-                            session: SessionId(id),
-                            time: WorldTime(time.0.wrapping_add_signed(age.into())),
-                            position_mm: [
-                                position_mm[0] + i64::from(x / 8),
-                                0,
-                                position_mm[2] + i64::from(z / 8),
-                            ],
-                            body: Body { velocity_mm: velocity.map(i16::from), data },
-                        }
-                    };
+                let body = |(id, ([x, z], age, velocity, data)): (u64, Other)| OfferedBody {
+                    session: SessionId(id),
+                    time: WorldTime(time.0.wrapping_add_signed(age.into())),
+                    position_mm: [
+                        position_mm[0] + i64::from(x / 8),
+                        0,
+                        position_mm[2] + i64::from(z / 8),
+                    ],
+                    body: Body { velocity_mm: velocity.map(i16::from), data },
+                };
                 let mut others = Vec::from_iter((2..).zip(others).take(MAX_CANDIDATES).map(body));
                 let contact = Hockey::new(0).contact().expect("it has contact");
                 Some(offers.date(Offer::choose(&contact, own, &mut others), time + 1))

@@ -53,7 +53,9 @@ fn players_who_touch_keep_every_promise_and_pass_no_wall() {
     for (scene, seeds) in [(Scene::Yard, 0..120), (Scene::Wall, 0..30)] {
         let fixed = Fixed { contact: Some(scene), ..Fixed::default() };
         let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
-        summary.failures.values().for_each(|failure| panic!("{failure}"));
+        if let Some(failure) = summary.failures.values().next() {
+            panic!("{failure}");
+        }
         assert!(summary.contact.bodies_checked > 500, "{summary}");
         assert!(scene == Scene::Yard || summary.contact.charges.iter().all(|it| *it > 50));
     }

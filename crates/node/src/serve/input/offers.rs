@@ -65,12 +65,14 @@ fn record<G: Game>(
     Some(dated.date)
 }
 
-/// Whether a session that rests had an offer at its last step.
+/// Whether the session rests, and had an offer at its last step.
 pub(in crate::serve) fn has_left_in_company<G: Game>(serving: &Serving<G>, slot: Slot) -> bool {
     let (game, state) = (&serving.cx.env.game, bytes_of(&serving.session(slot).state));
     game.contact().zip(game.surroundings()).is_some_and(|(contact, world)| {
         let seen = contact.touch(state).seen();
-        seen > WorldTime(0) && seen + OFFER_LIFE_TICKS >= world.time(state)
+        !serving.session(slot).playing
+            && seen > WorldTime(0)
+            && seen + OFFER_LIFE_TICKS >= world.time(state)
     })
 }
 

@@ -236,12 +236,8 @@ pub(in crate::serve) fn finish_login<G: Game>(
         return login.defer(serving.cx, serving.out);
     }
     let is_predicting = was_active && login.resumes.is_some();
-    let needs_fence = !was_active && offers::has_left_in_company(serving, slot);
     if !is_predicting && show_the_world(serving, slot).is_break() {
         return refuse_when_committed(serving, login, Refusal::Quarantined);
-    }
-    if needs_fence {
-        offers::fence_in(serving, slot);
     }
     // After an accepted loss, or in a world that was wiped, there may be a client of whose login nothing is known.
     if login.resumes.is_none() {
@@ -273,7 +269,12 @@ fn show_the_world<G: Game>(serving: &mut Serving<G>, slot: Slot) -> ControlFlow<
     // A player who has no credit was online a moment ago.
     let is_due = serving.cx.env.game.surroundings().is_some()
         && serving.session(slot).credit(serving.replica.sessions.clock) > 0;
-    record_fillers(serving, slot, is_due.into())
+    let needs_fence = offers::has_left_in_company(serving, slot);
+    record_fillers(serving, slot, is_due.into())?;
+    if needs_fence {
+        offers::fence_in(serving, slot);
+    }
+    ControlFlow::Continue(())
 }
 
 fn enter_or_refuse<G: Game>(

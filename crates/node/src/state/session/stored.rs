@@ -108,9 +108,10 @@ impl<G: Game> Session<G> {
         out.put_u64(self.id.0);
         out.put_varint(self.tick.0);
         out.put_varint(self.revision);
-        let has_offers = !self.offers.all().is_empty();
-        out.put_u8(u8::from(self.playing) + HAS_OFFERS * u8::from(has_offers));
-        if has_offers {
+        if self.offers.all().is_empty() {
+            out.put_u8(self.playing.into());
+        } else {
+            out.put_u8(u8::from(self.playing) | HAS_OFFERS);
             offers::write(out, self);
         }
         match self.earlier_version() {
