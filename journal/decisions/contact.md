@@ -74,4 +74,15 @@ No record can have those, short of an API that lists old offers. They are counte
 
 ## Figures
 
-FIGURES
+These are from the simulator's own game, with 1% loss. [Offers](offers.md) has the figures of real processes.
+
+| What | Result | How |
+| --- | --- | --- |
+| Honest players through three guards | 0 in 1,563 charges, half of the runs with kills | `sim --contact wall --seeds 0..100`, at round trips of 20, 100 and 250 ms. A charge is counted for each 2 s that a charger plays |
+| Cheats through them | 0 in 503 | The same runs. They name no offer, an old one or a random one, and hold back inputs or run fast |
+| A crowd of 200 through a door of 2.4 m | An overlap of 309 mm at p99, and 0.18 corrections a second | `sim --contact gate --seeds 0..4`, at 100 ms. The aim was 300 mm, for a door of 3 m. The corrections are over all 31 s, and not only the time in the crush |
+| A game without contact | 5,624 instructions an input at the servers before, and 5,632 after | The bench of `cargo xtask cost`, at `3ded79c1` and its parent. Counts of one build differ by up to 1% |
+
+Seven planted bugs, named `contact-*`, each break their promise within the first five seeds. Without the fence at a login, a cheat passed the guards in the fifth.
+
+The fuzz target `bodies` reads any bytes as offers, steps among them, and requires that an unmarked step is the predicted one. It has had only the random inputs of its test, and no run of libFuzzer.
