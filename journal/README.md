@@ -32,6 +32,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [A disk that cannot keep up](decisions/slow-disks.md) | It leaves out what a later checkpoint replaces | Current |
 | [200,000 players, with servers to spare](decisions/fleet-with-spares.md) | What the shorter naps, the leaner packets and placement by lateness give on a fleet | Current |
 | [Where a datagram is dear](decisions/dear-datagrams.md) | Which periods, neighbours and priorities suit a fleet of VMs, and what grows with its size | Current |
+| [The hush](decisions/hush.md) | A shard that is stalled behind a full link quiets its clients, and the log, logins and peers then yield | Current |
 | [Pressure](decisions/pressure.md) | One measure and one table of reactions, the law that steers slowed time, the network's limit, and troubles that all share | Current |
 | [Near the limit](decisions/no-ejection-for-lateness.md) | Why lateness no longer ejects, how balance and admission were calmed, and what poor links lose across a throttle | Partly superseded by [stepping-aside](decisions/stepping-aside.md) and [the-reserve](decisions/the-reserve.md) |
 | [Bad machines](decisions/bad-machines.md) | One measure that moves players off a late worker and back, what relays add to it, why a noisy fleet moves a step at a time, and why admission no longer takes a dip for a limit | Current |

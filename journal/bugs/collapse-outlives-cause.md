@@ -76,6 +76,7 @@ After a dip, 3,000 players of Skyreach on real servers had all of their inputs a
 
 ## What is left
 
+- With [the hush](../decisions/hush.md), one of the first 48 seeds of `heavy` still fails: it applies 92% of its inputs.
 - With the second fix, three of those 40 seeds were not protected again within 10 s of the shortage's start, and one applied only 79% of its inputs 5 s after its end.
 - The script has not run on the final build, nor on any with 3,000 players and enough cores.
 - Clients of `9f52cbd2` send as much as they did.

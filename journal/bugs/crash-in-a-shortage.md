@@ -28,3 +28,5 @@ A fix probably needs clients that give up some of their inputs when they are tol
 ## Test
 
 `a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers, where one seed in nine shows it. With queues, one of 60 did.
+
+With [the hush](../decisions/hush.md), 4 of the first 96 seeds pause for over 2 s, and the longest for 2.25 s.

@@ -36,6 +36,8 @@ What is left to try is a queue that serves the peers' ports first, which is the 
 
 [Slowed time](../decisions/slowed-time.md) helps such clients if they at least make their inputs at the rate. With the first controller for it, the test's pause fell to 3.2 s.
 
+With [the hush](../decisions/hush.md), which these clients ignore, the pause was 5.3 s with one build and 19.6 s with the next.
+
 ## Test
 
 The node's `overload::clients_that_never_slow_down_do_not_pause_for_long_behind_a_narrow_link` is expected to fail. It first shows that the project's client plays on.

@@ -69,6 +69,8 @@ Before followers were skipped behind a policer, 16 of 120 dropped inputs. The le
 | The attempt at [`crash-in-a-shortage`](crash-in-a-shortage.md#attempt) | 5 |
 | Raise the level for any loss, keep the verdict for 10 s, and give a policed link the least window | 5, two for moves and one for a late recovery |
 
+With [the hush](../decisions/hush.md), one of the first 140 seeds still loses inputs, and two move a shard.
+
 The test that is expected to fail is `no_large_input_is_dropped_behind_a_policer`, in `games/heavy/bin/tests/known_issues.rs`.
 
 The proof needs copies, which only a calm worker sends. A policer that refills by a datagram within a row may look like noise. That was not tried.

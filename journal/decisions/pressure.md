@@ -54,7 +54,7 @@ A link's share of lost datagrams outlasts the loss by up to seconds, so the law 
 
 T8 speaks of what the remaining resource could carry. The story `overload` takes for capacity what could be served on time, which is less: a limit has a tenth added, and slowed sessions cost less.
 It skips the first 5 s, does not ask for protected shards while the overload lasts, and checks neither that players get no filler nor that they are told.
-The tests run only Skyreach, cut to a fifth of its CPU, queue or policer. So **T8 is not shown to hold,** and [some cases miss even this judge](../../reports/overload.md#what-falls-short).
+The tests run only Skyreach, cut to a fifth of its CPU, queue or policer. So **T8 is not shown to hold,** and [some cases miss even this judge](../../reports/overload.md#since-clients-are-hushed).
 
 The judge was changed while the law was built. It first counted inputs by the second in which they were made, which credits a backlog to the past. The tables above count them as servers stepped, before any commit. It now counts them as players see them saved.
 After a crowd left, the heavy game's first players were not on time within 5 s, in 2 runs of 2, on links with a tenth to spare. Shards had moved meanwhile, so that story now leaves a quarter more.

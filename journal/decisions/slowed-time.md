@@ -83,6 +83,8 @@ One input did break the target's own assertion, in older code: after a malformed
 
 ## What is left
 
+[The hush](hush.md) has since mended the first four, for the most part.
+
 - **Only a leader can slow its clients.** If links lose about nine packets in ten at once, followers suspect their leaders, no takeover completes, and nobody tells the clients. In the simulator, a queue at 12 and 20 times capacity applied next to nothing until it ended.
   The replicas of a shard without a leader could tell them, and a slowed client's Joins would have to be rarer too.
 - **Fillers can come before time is slowed,** if a shortage stops play for 2.3 s before the controller has acted.
