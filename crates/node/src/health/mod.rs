@@ -1,6 +1,7 @@
 //! A worker's verdict on itself: whether it is fit to lead, and has room for another player.
 
 pub mod admission;
+pub mod census;
 pub mod controller;
 pub mod disk_watch;
 pub mod fitness;

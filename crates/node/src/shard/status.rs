@@ -5,7 +5,7 @@ use surefoot_wire::Epoch;
 
 use super::{Role, Shard};
 use crate::context::Context;
-use crate::health::vitals::Census;
+use crate::health::census::Census;
 use crate::placement::summary::ShardSummary;
 use crate::status::{Condition, StoreHealth};
 

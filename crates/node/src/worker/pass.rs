@@ -7,9 +7,9 @@ use surefoot_wire::{ShardId, Slot};
 
 use super::Worker;
 use crate::context::Context;
+use crate::health::census::Census;
 use crate::health::controller::Pass;
 use crate::health::lateness::PassFacts;
-use crate::health::vitals::Census;
 use crate::io::budget::StepBudget;
 use crate::io::outbox::Outbox;
 use crate::settings::Saved;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use surefoot_game::Time;
 use surefoot_wire::Slot;
 
-use crate::health::vitals::{Census, FILLER_HOLD};
+use crate::health::census::Census;
+use crate::health::vitals::FILLER_HOLD;
 
 /// A sweep visits a part of the sessions in each of so many ticks, so that no pass takes long.
 pub(in crate::serve) const SWEEP_TICKS: usize = 5;
