@@ -80,3 +80,38 @@ Most passes over the handles lost their branches, the search measures a leaf at 
 The wrong guess was that branches were most of it. The profile is flat, and neither `x86-64-v3` (16.4 and 17.7 µs against 17.1 and 17.6) nor huge pages (16.1 and 17.2 against 17.2 and 17.5) gained enough to be kept.
 
 The lab's client now fetches only the baselines that a view names, and its judge fetches all of a view's pages at once. For `nearest_share` it ranks as many views as it first did, in bursts that share one look at everybody.
+
+## The first run of `trials crowd`
+
+One run each, on 32 cores of an AMD EPYC. [Performance](../../docs/performance.md#views) has the small trials. The ack's timing took `crowd-40` from 34.7% to 34.0%.
+
+| Players | Servers, generators, view cores | Views a second | Inputs on time | Inputs that left late | Busy cores: views, the lab's watchers, generators, workers |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 6, 8, 8 | 16.1 | 67% | 79% | |
+| 20,000, all admitted | 5, 9, 8, with a profile | 15.8 | 73% | 68% | 7.6, 9.4, 8.6, 3.0 |
+| 20,000, all admitted | 7, 9, 7 | 11.5 | 84% | 76% | 6.6, 7.9, 8.7, 3.7 |
+| 16,000 | 6, 8, 8 | 19.3 | 94.5% | 69% | 7.3, 8.2, 7.6, 2.9 |
+
+Admission is no longer what stops it: all 20,000 got in. Three other things do.
+
+- **A view takes 24 µs, and must take 19.** The example's gain did not show, though this crowd is denser than the 11,000 that took 23. Of a serving thread, 42% is the passes over handles and the coder, 15% the search and the sweep, 5% calls of the game, and 4% the ranking.
+- **The watchers take 27 to 30 µs a view,** still more than the server.
+- **A generator carries under 2,000 players who watch,** since none of them can be lean. So T1 was not shown at any of these sizes, while workers were half idle.
+
+Together those need about 38 cores. The next step is to put the lab's watchers on a second machine.
+
+With 250 in view, a wave of overdue neighbours made some wait ten views. Those who have waited nine may now borrow half of the next view's bytes.
+Among Puck's bots, which swarm at a plate, newcomers who had waited longest went first, and the nearest 32 lost their turns to them. Newcomers now go by their places, and only a third of the budget goes to them ahead of the nearest.
+
+## A bug of the compiler
+
+In that run, Puck's clients misread half of their views, and were shown 49,136 wrong positions. Every test passed, and so did the same trial in a build for tests.
+
+```rust
+let is_zero = self.peek() & 1 == 0;
+self.at += usize::from(is_zero);
+is_zero
+```
+
+Once this is inlined into an `if`, Rust 1.95 loses the addition. Six lines show it at `-O`, and not with the MIR pass `SimplifyComparisonIntegral` turned off, nor with debug assertions or incremental builds. A nightly of 1.97 has it too.
+The first guesses were all of stale baselines, and cost two builds. What pointed elsewhere was the count of views that were taken, which was half of those sent. `crowd_cost 300 20 100 20 9000 rewinds` showed it in a second.
