@@ -79,6 +79,9 @@ impl Trail {
                 (points[count], count) = (at, count + 1);
             }
         }
+        // One who has waited for longer than its trail has halted on the screen anyway. A client with few
+        // views has chosen lines that cut corners.
+        path.is_cut |= at.ticks < lost_ticks && count > MAX_BENDS / 2;
         let mut rest = &points[..count];
         while rest.len() > 1 {
             let furthest = rest[1..].iter().position(|it| it.ticks == lost_ticks);

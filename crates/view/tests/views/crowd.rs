@@ -209,13 +209,27 @@ fn no_view_names_a_far_player_once_it_has_hidden() {
 
 #[test]
 fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_teleport() {
-    let (mut rig, mut rng) = (crowd(120, 100), Rng::new(5));
+    rewind_all_who_are_drawn(120, 100, 0);
+}
+
+#[test]
+fn so_it_does_when_the_budget_keeps_the_furthest_waiting_for_over_a_second() {
+    let views = rewind_all_who_are_drawn(1_000, 900, 400).views;
+    let (sightings, mut last) = (views.iter().flat_map(|(_, it)| &it.neighbours), BTreeMap::new());
+    let longest =
+        sightings.filter_map(|it| Some(it.tick - last.insert(it.session, it.tick)?)).max();
+    assert!(longest > Some(100), "{longest:?}");
+}
+
+/// All stand still for so many ticks first.
+fn rewind_all_who_are_drawn(count: usize, nearest: usize, still: u64) -> Rig {
+    let (mut rig, mut rng) = (crowd(count, nearest), Rng::new(5));
     rig.servers[0].world = World::with_rewinds();
     let mut history = History::new(rig.servers[0].name, range(), 1);
-    let (mut velocities, mut checked) = ([[0; 3]; 121], 0);
+    let (mut velocities, mut checked) = (vec![[0; 3]; count + 1], 0);
     rig.run(700, |rig| {
         for ((it, _), velocity) in rig.players.iter_mut().zip(&mut velocities).skip(1) {
-            if rng.one_in(40) {
+            if it.tick.0 > still && rng.one_in(40) {
                 *velocity = [rng.between(-100, 100), 0, rng.between(-100, 100)];
             }
             it.position_mm[1] += if rng.one_in(500) { 15_000 } else { 0 };
@@ -227,13 +241,22 @@ fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_te
             history.handle_frames(rig.now, [&frame]);
         }
         // A few at a time are bodies, which a step takes to be well ahead.
-        let bodies =
-            rig.players.iter().zip(velocities).skip(rig.now.millis() as usize / 100).take(8);
+        let bodies = rig
+            .players
+            .iter()
+            .zip(velocities.iter().copied())
+            .skip(rig.now.millis() as usize / 100)
+            .take(8);
         let ahead = |(it, velocity): (&(Presence, _), [i64; 3])| {
             (it.0.session, [0, 1, 2].map(|axis| it.0.position_mm[axis] + 10 * velocity[axis]))
         };
         rig.neighbours.follow_bodies(rig.now, bodies.map(ahead));
-        for drawn in rig.neighbours.iter() {
+        // When all set off at once, a view overspends and the next is left out. Its read can be no bend.
+        let turns = rig.views.windows(2).map(|it| f64::from(it[0].1.tick)..f64::from(it[1].1.tick));
+        let left_out = Vec::from_iter(turns.filter(|it| still > 0 && it.end - it.start > 5.0));
+        for drawn in
+            rig.neighbours.iter().filter(|it| !left_out.iter().any(|gap| gap.contains(&it.tick)))
+        {
             let aim =
                 |axis: usize| (drawn.position_mm[axis] - drawn.guessed_mm[axis]).round() as i64;
             let (at_mm, time) = ([0, 1, 2].map(aim), drawn.tick);
@@ -244,6 +267,7 @@ fn a_rewind_finds_every_neighbour_where_it_is_drawn_as_they_swerve_bounce_and_te
         }
     });
     assert!(checked > 60_000, "{checked}");
+    rig
 }
 
 #[test]
