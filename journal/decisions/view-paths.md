@@ -101,6 +101,8 @@ Admission is no longer what stops it: all 20,000 got in. Three other things do.
 Together those need about 38 cores. The next step is to put the lab's watchers on a second machine.
 
 With 250 in view, a wave of overdue neighbours made some wait ten views. Those who have waited nine may now borrow half of the next view's bytes.
+That alone left 33 waits of ten views among 200 clients of the example, and a real run on four busy cores still had 508 ms: after a loss, the lost went first and used the loan up. With those counted too, 400 clients had none. No real run has that.
+A neighbour who has waited for longer than its trail of 0.8 s gets a cut, so a small budget costs a jump and not a wrong line.
 Among Puck's bots, which swarm at a plate, newcomers who had waited longest went first, and the nearest 32 lost their turns to them. Newcomers now go by their places, and only a third of the budget goes to them ahead of the nearest.
 
 ## A bug of the compiler

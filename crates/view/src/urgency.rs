@@ -43,10 +43,10 @@ impl Schedule {
         (it.place < self.core) & it.base.is_none()
     }
 
-    /// Whether it has been overdue for a whole view.
+    /// Whether it has been overdue for a whole view, or goes before those who have.
     #[inline]
     pub fn is_late(&self, it: &Held) -> bool {
-        it.was_sent & (self.number - it.sent_in > self.patience)
+        it.was_sent & (it.is_lost | (self.number - it.sent_in > self.patience))
     }
 
     /// It has no branches, since the handles are in no order.
