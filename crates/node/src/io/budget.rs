@@ -174,6 +174,11 @@ impl StepBudget {
         }
     }
 
+    /// About how many steps of a cheap game a worker makes in this time, beside its own players' work.
+    pub fn steps_in(time: Duration) -> usize {
+        DEFERRED_STEPS_PER_MS * time.as_millis() as usize
+    }
+
     /// Grants up to `wanted` steps. The pass that had the last grant `took` so long.
     #[inline]
     pub fn renew(&mut self, wanted: usize, took: Duration) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use surefoot_game::{Game, TICK, Time};
 use surefoot_wire::{ShardId, Slot};
 
-use super::Worker;
+use super::{Worker, replay_debt};
 use crate::context::Context;
 use crate::health::census::Census;
 use crate::health::controller::Pass;
@@ -14,6 +14,7 @@ use crate::io::budget::StepBudget;
 use crate::io::outbox::Outbox;
 use crate::settings::Saved;
 use crate::shard::Shard;
+use crate::tuning::{FULL_PERCENT, INTERVAL};
 
 /// How far the disk trails when replies do not wait for it.
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
@@ -46,6 +47,7 @@ impl<G: Game> Worker<G> {
         }
         let cx = &mut self.cx;
         let steps = StepBudget::pace(gap, pass.backlogged, cx.vitals.reactions.awaits_spare_time);
+        cx.budget.has_time_to_spare = !pass.backlogged && !cx.budget.deferred_steps.is_used_up();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         note_lateness(cx, gap, pass);
@@ -74,7 +76,9 @@ impl<G: Game> Worker<G> {
     /// One that is nearly full has none, so that admission measures only what its players need.
     pub fn round_trip_if_at_ease(&self) -> Option<Duration> {
         let Context { vitals, io, env, .. } = &self.cx;
-        let has_room = vitals.load.sessions <= vitals.load.session_limit / 3 * 2;
+        // A worker that admits everyone has no limit but its core.
+        let has_room = vitals.load.sessions <= vitals.load.session_limit / 3 * 2
+            && u32::from(vitals.load.busy_percent) <= FULL_PERCENT / 3 * 2;
         (vitals.reactions.is_calm && has_room).then(|| io.links.least_round_trip(env.now, PAUSE))
     }
 
@@ -135,6 +139,9 @@ impl<G: Game> Worker<G> {
             }
         });
         cx.vitals.expected = expected;
+        if self.debt_timer.fire(cx.env.now, INTERVAL) {
+            cx.env.doubles_states = replay_debt::is_too_large(&self.shards, &cx.env.settings);
+        }
         out.to_store.extend(cx.vitals.store.poll_probe(cx.env.now, cx.env.cluster.id));
         self.control.run(cx, &mut self.shards, census, led);
     }
