@@ -36,7 +36,7 @@ pub struct ShortTagKey(pub [u8; 16]);
 #[derive(Clone, Copy)]
 pub(crate) struct Nonce(Block);
 
-/// Four bodies. Each field fills a register, and the bytes beyond a body do not count.
+/// Four bodies. Each field fills one register or two, and the bytes beyond a body do not count.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
 struct Lanes {
@@ -198,8 +198,8 @@ impl Unencrypted {
             }
         }
         #[cfg(target_arch = "x86_64")]
-        aesni::encrypt_fours(
-            archmage::SimdToken::summon().expect("otherwise no body is left for later"),
+        aesni::encrypt_lanes(
+            lanes::x86::Cpu::find().expect("otherwise no body is left for later"),
             &mut self.lanes[..bodies.len().div_ceil(LANES)],
         );
         for (lanes, four) in self.lanes.iter().zip(bodies.chunks(LANES)) {
@@ -226,20 +226,22 @@ mod tests {
 
     #[test]
     fn any_mix_of_bodies_is_encrypted_as_the_library_would() {
-        let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
-        for count in (0..3 * lanes::BATCH).cycle().take(1_000) {
-            let (mut buffer, mut expected) = (Vec::new(), Vec::new());
-            for (key, nonce, body, sealed) in (0..count).map(|_| sample(&mut entropy)) {
-                let mut alone = [&body[..], &[0; SHORT_TAG_BYTES]].concat();
-                key.encrypt(nonce, &mut alone);
-                assert_eq!(alone, sealed);
-                buffer.extend(body.iter().chain(&[0; SHORT_TAG_BYTES]));
-                unencrypted.add(&key, nonce, &mut buffer, (expected.len(), body.len()));
-                expected.extend(sealed);
+        lanes::with_each_width(|| {
+            let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
+            for count in (0..3 * lanes::BATCH).cycle().take(1_000) {
+                let (mut buffer, mut expected) = (Vec::new(), Vec::new());
+                for (key, nonce, body, sealed) in (0..count).map(|_| sample(&mut entropy)) {
+                    let mut alone = [&body[..], &[0; SHORT_TAG_BYTES]].concat();
+                    key.encrypt(nonce, &mut alone);
+                    assert_eq!(alone, sealed);
+                    buffer.extend(body.iter().chain(&[0; SHORT_TAG_BYTES]));
+                    unencrypted.add(&key, nonce, &mut buffer, (expected.len(), body.len()));
+                    expected.extend(sealed);
+                }
+                unencrypted.encrypt(&mut buffer);
+                assert_eq!(buffer, expected);
             }
-            unencrypted.encrypt(&mut buffer);
-            assert_eq!(buffer, expected);
-        }
+        });
     }
 
     #[test]

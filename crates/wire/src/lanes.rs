@@ -1,10 +1,10 @@
-//! Encrypting and opening small packets four at a time, one in each lane of a 512-bit register.
+//! Encrypting and opening small packets several at a time, one in each lane of a register.
 //!
 //! A small packet takes AEGIS-128L 19 updates, each of which waits for the last, so four take no longer
-//! than one. Larger packets go one at a time, as do all on a processor without AVX-512 and VAES.
+//! than one. Larger packets go one at a time, as do all on a processor without VAES.
 
 #[cfg(target_arch = "x86_64")]
-mod avx512;
+pub(crate) mod x86;
 
 use crate::{Key, TAG_BYTES, ccm};
 
@@ -16,7 +16,7 @@ const BLOCK_BYTES: usize = 16;
 
 type Block = [u8; BLOCK_BYTES];
 
-/// Four packets. Each field fills a register, and the bytes beyond a header or a body do not count.
+/// Four packets. Each field fills one register or two, and the bytes beyond a header or a body do not count.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
 struct Lanes {
@@ -68,7 +68,7 @@ fn is_small(len: usize, header_len: usize) -> bool {
 #[inline]
 pub fn are_available() -> bool {
     #[cfg(target_arch = "x86_64")]
-    return avx512::cpu().is_some();
+    return x86::Cpu::find().is_some();
     #[cfg(not(target_arch = "x86_64"))]
     false
 }
@@ -136,9 +136,9 @@ impl Opener {
     pub fn open(&mut self) {
         self.opened = 0;
         #[cfg(target_arch = "x86_64")]
-        if let Some(cpu) = avx512::cpu() {
+        if let Some(cpu) = x86::Cpu::find() {
             let used = (u32::BITS - self.added.leading_zeros()) as usize;
-            self.opened = self.added & avx512::open(cpu, &mut self.lanes[..used.div_ceil(LANES)]);
+            self.opened = self.added & cpu.open(&mut self.lanes[..used.div_ceil(LANES)]);
         }
         self.added = 0;
     }
@@ -200,12 +200,27 @@ impl Unencrypted {
             self.lanes[place / LANES].load(place % LANES, &buffer[*start..]);
         }
         #[cfg(target_arch = "x86_64")]
-        avx512::encrypt(
-            avx512::cpu().expect("otherwise no packet is left for later"),
-            &mut self.lanes[..starts.len().div_ceil(LANES)],
-        );
+        x86::Cpu::find()
+            .expect("otherwise no packet is left for later")
+            .encrypt(&mut self.lanes[..starts.len().div_ceil(LANES)]);
         for (place, start) in starts.iter().enumerate() {
             self.lanes[place / LANES].store(place % LANES, &mut buffer[*start..]);
+        }
+    }
+}
+
+/// Runs a test with the widest registers that this processor has, and then without AVX-512.
+#[cfg(test)]
+pub(crate) fn with_each_width(test: impl Fn()) {
+    test();
+    #[cfg(target_arch = "x86_64")]
+    {
+        let _only_test = archmage::testing::lock_token_testing();
+        // It fails in a build for processors that all have AVX-512.
+        if archmage::X64V4xToken::dangerously_disable_token_process_wide(true).is_ok() {
+            assert!(!matches!(x86::Cpu::find(), Some(x86::Cpu::FourLanes(_))));
+            test();
+            _ = archmage::X64V4xToken::dangerously_disable_token_process_wide(false);
         }
     }
 }
@@ -235,43 +250,50 @@ mod tests {
 
     #[test]
     fn any_mix_of_packets_is_encrypted_as_the_library_would() {
-        let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
-        for count in (0..3 * BATCH).cycle().take(2_000) {
-            let (mut buffer, mut expected) = (Vec::new(), Vec::new());
-            for it in (0..count).map(|_| sample(&mut entropy)) {
-                let start = buffer.len();
-                buffer.extend(it.plain);
-                unencrypted.add(&it.key, it.nonce, &mut buffer, start, start + it.header_len);
-                expected.extend(it.encrypted);
+        with_each_width(|| {
+            let (mut entropy, mut unencrypted) = (Entropy::new([1; 32]), Unencrypted::default());
+            for count in (0..3 * BATCH).cycle().take(2_000) {
+                let (mut buffer, mut expected) = (Vec::new(), Vec::new());
+                for it in (0..count).map(|_| sample(&mut entropy)) {
+                    let start = buffer.len();
+                    buffer.extend(it.plain);
+                    unencrypted.add(&it.key, it.nonce, &mut buffer, start, start + it.header_len);
+                    expected.extend(it.encrypted);
+                }
+                unencrypted.encrypt(&mut buffer);
+                assert_eq!(buffer, expected);
             }
-            unencrypted.encrypt(&mut buffer);
-            assert_eq!(buffer, expected);
-        }
+        });
     }
 
     #[test]
     fn a_flipped_bit_shuts_out_its_own_packet_and_no_other() {
-        let (mut entropy, mut opener) = (Entropy::new([2; 32]), Opener::default());
-        for count in (1..=BATCH).cycle().take(600) {
-            let samples = Vec::from_iter((0..count).map(|_| sample(&mut entropy)));
-            let forged = entropy.below(count as u64) as usize;
-            for bit in 0..8 * samples[forged].encrypted.len() {
-                for (place, it) in samples.iter().enumerate() {
-                    let mut packet = it.encrypted.clone();
-                    if place == forged {
-                        packet[bit / 8] ^= 1 << (bit % 8);
+        with_each_width(|| {
+            let (mut entropy, mut opener) = (Entropy::new([2; 32]), Opener::default());
+            for count in (1..=BATCH).cycle().take(600) {
+                let samples = Vec::from_iter((0..count).map(|_| sample(&mut entropy)));
+                let forged = entropy.below(count as u64) as usize;
+                for bit in 0..8 * samples[forged].encrypted.len() {
+                    for (place, it) in samples.iter().enumerate() {
+                        let mut packet = it.encrypted.clone();
+                        if place == forged {
+                            packet[bit / 8] ^= 1 << (bit % 8);
+                        }
+                        opener.add(place, &it.key, &it.nonce, &packet, it.header_len);
                     }
-                    opener.add(place, &it.key, &it.nonce, &packet, it.header_len);
+                    opener.open();
+                    for (place, it) in samples.iter().enumerate() {
+                        let fits = are_available() && is_small(it.encrypted.len(), it.header_len);
+                        let body = opener.get(place).and_then(|its| its.body(&it.key, &it.nonce));
+                        assert_eq!(
+                            body,
+                            (fits && place != forged).then(|| &it.plain[it.header_len..])
+                        );
+                    }
+                    assert!((count..BATCH).all(|place| opener.get(place).is_none()));
                 }
-                opener.open();
-                for (place, it) in samples.iter().enumerate() {
-                    let fits = are_available() && is_small(it.encrypted.len(), it.header_len);
-                    let body = opener.get(place).and_then(|its| its.body(&it.key, &it.nonce));
-                    assert_eq!(body, (fits && place != forged).then(|| &it.plain[it.header_len..]));
-                }
-                assert!((count..BATCH).all(|place| opener.get(place).is_none()));
             }
-        }
+        });
     }
 
     #[test]

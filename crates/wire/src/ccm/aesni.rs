@@ -1,11 +1,12 @@
-//! CCM for a body of one block, on the AES instructions of x86-64: alone, or in four lanes.
+//! CCM for a body of one block, on the AES instructions of x86-64: alone, or in two or four lanes.
 
 use std::arch::x86_64::*;
 
-use archmage::{X64CryptoToken, X64V4xToken, arcane};
+use archmage::{X64CryptoToken, X64V3CryptoToken, X64V4xToken, arcane};
 use surefoot_game::bytemuck::cast;
 
 use super::{Block, LANES, Lanes};
+use crate::lanes::x86::{Cpu, fours, load, store, twos};
 
 const ROUND_CONSTANTS: [u32; 10] = [1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36];
 /// As a shuffle, it fills a block with its last word, rotated by a byte. Of such a block, a last
@@ -64,14 +65,46 @@ pub fn one<const ENCRYPTS: bool>(_: X64CryptoToken, blocks: [Block; 3]) -> [Bloc
     ))
 }
 
+#[inline]
+pub fn encrypt_lanes(cpu: Cpu, batch: &mut [Lanes]) {
+    match cpu {
+        Cpu::FourLanes(token) => encrypt_fours(token, batch),
+        Cpu::TwoLanes(token) => encrypt_twos(token, batch),
+    }
+}
+
 #[arcane]
-pub fn encrypt_fours(_: X64V4xToken, batch: &mut [Lanes]) {
+fn encrypt_twos(_: X64V3CryptoToken, batch: &mut [Lanes]) {
+    for Lanes { keys, nonces, bodies } in batch {
+        for first in [0, 2] {
+            let blocks: [__m256i; 3] =
+                [load(keys, first), load(nonces, first), load(bodies, first)];
+            let [made, tags] = crypt!(
+                true,
+                blocks,
+                2,
+                twos::keep_below,
+                _mm256_xor_si256,
+                _mm256_and_si256,
+                _mm256_shuffle_epi8,
+                _mm256_bslli_epi128,
+                _mm256_aesenc_epi128,
+                _mm256_aesenclast_epi128
+            );
+            store(bodies, first, made);
+            store(nonces, first, tags);
+        }
+    }
+}
+
+#[arcane]
+fn encrypt_fours(_: X64V4xToken, batch: &mut [Lanes]) {
     for lanes in batch {
         [lanes.bodies, lanes.nonces] = cast(crypt!(
             true,
             cast::<_, [__m512i; 3]>([lanes.keys, lanes.nonces, lanes.bodies]),
             LANES,
-            |body, places, lens| _mm512_maskz_mov_epi8(_mm512_cmplt_epu8_mask(places, lens), body),
+            fours::keep_below,
             _mm512_xor_si512,
             _mm512_and_si512,
             _mm512_shuffle_epi8,
