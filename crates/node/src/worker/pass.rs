@@ -47,7 +47,6 @@ impl<G: Game> Worker<G> {
         }
         let cx = &mut self.cx;
         let steps = StepBudget::pace(gap, pass.backlogged, cx.vitals.reactions.awaits_spare_time);
-        cx.budget.has_time_to_spare = !pass.backlogged && !cx.budget.deferred_steps.is_used_up();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         note_lateness(cx, gap, pass);
