@@ -98,6 +98,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Twice the players on a core](decisions/twice-the-players.md) | Each idea with its number, and each path's time by stage against its roofline | Current |
 | [What a kill costs its heirs](decisions/heirs.md) | The pace of a takeover's replay, and how many heirs a server has | Partly superseded by [cheaper-takeover](decisions/cheaper-takeover.md) |
 | [Where a takeover's time goes](decisions/cheaper-takeover.md) | Replay in all spare time, shards that open one by one, and why the lab dropped inputs | Current |
+| [What ends a capacity search](decisions/what-ends-a-search.md) | Which verdict fails first, why a full server paused for too long, and ciphers in two lanes | Current |
 | [A search to trust](decisions/capacity-search.md) | A staircase in place of a bisection, so that no one probe decides the capacity | Current |
 | [Copying in the background](decisions/background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` | **Superseded** by [shared-store](decisions/shared-store.md) |
 | [A smaller log](decisions/smaller-log.md) | Bit-packed batches of inputs, why no compressor pays, and what a heavy game costs | Current |

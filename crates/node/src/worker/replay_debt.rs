@@ -1,7 +1,7 @@
 //! Bounds the steps that this worker's death would leave one heir to replay.
 //!
 //! An heir replays while it waits to be sure of the death. Any steps beyond that lengthen the pause.
-//! See `journal/decisions/cheaper-takeover.md`.
+//! See `journal/decisions/what-ends-a-search.md`.
 
 use std::collections::BTreeMap;
 
