@@ -60,24 +60,24 @@ Each figure is the bystanders' share on time, which T4 wants at 99%, in one tria
 
 ## Where the time goes
 
-These are nanoseconds an input, from one profile of one server's core each, after the kill. Functions were dealt to stages by their names, and those under 0.5% of the core are in the last row.
-The second core was fuller, and so probably was its other thread: the game's step, which did not change, took a sixth longer.
+These are nanoseconds an input, from one profile of one server's core each, after the kill. Functions were dealt to stages by their names, and the smallest are in the last row.
+The second core was fuller, and so probably was its other thread: the game's step, which did not change, took 30% longer. So compare shares, and not times.
 
-| Stage | `c917e6fb`: 4,200 players, 70% busy | Two lanes, longer passes: 5,500 players, 89% busy |
+| Stage | `c917e6fb`: 4,200 players, 70% busy | Two lanes, longer passes: 5,000 players, 89% busy |
 | --- | --- | --- |
-| The game's step | 221 | 259 |
-| Checks, digest, code and reply | 236 | 320 |
-| Sorting and fetching sessions | 94 | 126 |
-| `memmove` | 79 | 86 |
-| **Opening an input, and sealing its reply** | **121** | **35** |
-| Frames | 118 | 121 |
-| The log, peers' messages, sweeps and the ends of passes | 166 | 150 |
-| The kernel, other threads and all else | 630 | 515 |
-| **The server** | **1,665** | **1,612** |
-| The limit: the leader's floor, by its ratio to the game's step | 420 | 490 |
+| The game's step | 221 | 287 |
+| Checks, digest, code and reply | 236 | 353 |
+| Sorting and fetching sessions | 94 | 139 |
+| `memmove` | 79 | 95 |
+| **Opening an input, and sealing its reply** | **121** | **39** |
+| Frames | 118 | 134 |
+| The log, peers' messages, sweeps and the ends of passes | 166 | 166 |
+| The kernel, other threads and all else | 630 | 569 |
+| **The server** | **1,665** | **1,782** |
+| The limit: the leader's floor, by its ratio to the game's step | 420 | 545 |
 
 **Two lanes.** Packets went through the ciphers four at a time only with AVX-512, and otherwise one at a time, each round waiting for the last. Every earlier profile was from a processor that has it, and every search from one that has not.
-With VAES alone they now go two at a time, in batches. The ciphers fell by 86 ns, of which some has moved to the sorting, where packets are now copied. At 58,000, a server's whole cost fell from 2.01 to 1.97 µs in the one pair of trials with no stolen time.
+With VAES alone they now go two at a time, in batches. The ciphers fell from 7.3% of the server to 2.2%, and some of that has moved to the sorting, where packets are now copied. At 58,000, a server's whole cost fell from 2.01 to 1.97 µs in the one pair of trials with no stolen time.
 
 The sessions were on huge pages already. An heir at 6,000 a core has 7,000 players, and so 1,200 ns for each input if a takeover is to fit beside them. **That is a quarter less than today, and no stage has it.**
 
