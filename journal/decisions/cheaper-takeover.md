@@ -57,7 +57,7 @@ On 32 cores of family 25, these were single runs of `capacity.toml`. All had the
 | 47,520 on memif, on twelve with eight heirs | The old pace | 99.30, and T1 failed | 311 |
 | | Spare time, and the same pacing | 99.69 | 403 |
 
-The host kept that VM's cores waiting for a third of their time at first, and for a tenth in the last two rows. So its runs with six heirs, and both of `full-server`, failed before their kills, and say nothing. **The design as it stands has not run at full size.**
+The host kept that VM's cores waiting for a third of their time at first, and for a tenth in the last two rows. So its runs with six heirs, and both of `full-server`, failed before their kills, and say nothing. [Later runs at full size](what-ends-a-search.md) found the replay too long.
 
 ## Designs that lost
 

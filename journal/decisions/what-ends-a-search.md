@@ -2,7 +2,7 @@
 
 **The problem.** Trimming instructions had [gained little](three-stages.md), and `full-server` had not run at size since [the takeover was rescheduled](cheaper-takeover.md). So we first asked which verdict fails just above each limit.
 
-All runs are on VMs of 32 EPYC cores (family 25, which has no AVX-512). Two of the four VMs had a crowded host for their first minutes. *Stolen* is the time for which the host kept the cores waiting.
+All runs are on VMs of 32 EPYC cores (family 25, which has no AVX-512). Of the four VMs, two had a crowded host for their first minutes, and the last throughout. *Stolen* is the time for which the host kept the cores waiting.
 
 ## Only the second of the kill fails
 
@@ -76,7 +76,7 @@ The second core was fuller, and so probably was its other thread: the game's ste
 | **The server** | **1,665** | **1,782** |
 | The limit: the leader's floor, by its ratio to the game's step | 420 | 545 |
 
-**Two lanes.** Packets went through the ciphers four at a time only with AVX-512, and otherwise one at a time, each round waiting for the last. Every earlier profile was from a processor that has it, and every search from one that has not.
+**Two lanes.** Packets went through the ciphers four at a time only with AVX-512, and otherwise one at a time, each round waiting for the last. The last profiles were from processors that have it, and the searches from ones that have not.
 With VAES alone they now go two at a time, in batches. The ciphers fell from 7.3% of the server to 2.2%, and some of that has moved to the sorting, where packets are now copied. At 58,000, a server's whole cost fell from 2.01 to 1.97 µs in the one pair of trials with no stolen time.
 
 The sessions were on huge pages already. An heir at 6,000 a core has 7,000 players, and so 1,200 ns for each input if a takeover is to fit beside them. **That is a quarter less than today, and no stage has it.**
@@ -97,6 +97,30 @@ Three builds ran side by side on ten cores each, changing places each time. The 
 
 The rule was better in four rows of six, which is no proof. **But on one host at one moment, neither new build was worse than `5205a21d` at any load.** An input on sockets does cost 2 to 4% more.
 The searches that found 0.91 ran each build beside two others of its own kind, whose generators and workers hurried on the other threads of its cores. That may be the loss, but we have not shown it.
+
+## The last runs
+
+These have all that was kept. **The host kept the cores waiting for 8 to 15% as long as they ran,** so the generators were late, and no figure here is a capacity.
+
+| `cargo xtask trials full-server` | 1 | 2 | 3 | 4 | Goal |
+| --- | --- | --- | --- | --- | --- |
+| On time, % | **92.1** | **83.9** | **98.5** | **95.8** | 99.9 |
+| Sent late by the generators, % | 12.8 | 24.3 | 2.8 | 7.3 | |
+| Pause, ms | 428 | 418 | **643** | 430 | under 600 |
+| Dropped inputs; corrections | 0; 0 | 0; 0 | **133; 22** | 0; 0 | 0; 0 |
+| Stolen, s | 350 | 441 | 267 | 257 | |
+
+**None passed, so five of five is not shown.** We have not traced the third kill. Its inputs were dropped in a pause far inside the 2 s of T3, as at `c917e6fb`, and a stall of a generator is only our guess.
+
+One search of each kind ran there too, with 250 to 410 s stolen. Those with four servers ran side by side, with four generators each, and each build had its own lab.
+
+| Sessions a core | `5205a21d` | This build |
+| --- | --- | --- |
+| memif, twelve servers | | 3,499 |
+| Bundled | 2,345 | 2,535 |
+| Sockets | 602 | Cut off after 200 s. It had failed at 502 and 660, and later held 660 |
+
+AF_XDP, DPDK, the profile-guided build and the other games were not timed again. The searches still have to be repeated on a quiet host.
 
 ## Wrong guesses
 
