@@ -168,11 +168,8 @@ impl StepBudget {
     pub fn pace(gap: Duration, is_backlogged: bool, may_wait: bool) -> usize {
         let at = |per_ms: usize| per_ms * gap.min(MOST_CATCH_UP).as_micros() as usize / 1_000;
         match (is_backlogged, may_wait) {
-            (false, _) => match knob!("K_SPARE", 0) {
-                0 => at(DEFERRED_STEPS_PER_MS).max(SPARE_STEPS),
-                it => it,
-            },
-            (true, true) => at(knob!("K_YIELD", YIELDING_STEPS_PER_MS)),
+            (false, _) => at(DEFERRED_STEPS_PER_MS).max(SPARE_STEPS),
+            (true, true) => at(YIELDING_STEPS_PER_MS),
             (true, false) => at(DEFERRED_STEPS_PER_MS),
         }
     }

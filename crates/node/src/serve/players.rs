@@ -41,7 +41,6 @@ pub(crate) struct Players {
     /// Whether it has logged every state since the world closed for a patch.
     pub(super) has_shared_states: bool,
     pub census: Census,
-    pub unannounced: std::ops::Range<usize>,
 }
 
 impl Players {
@@ -65,7 +64,6 @@ impl Players {
             sweep: Sweep::new(now),
             directory_ticks: 0,
             is_deserted: false,
-            unannounced: 0..replica.sessions.slot_count(),
             has_shared_states: false,
             census: Census { playing, heard: playing, ..Census::default() },
         }

@@ -47,7 +47,6 @@ impl<G: Game> Worker<G> {
         }
         let cx = &mut self.cx;
         let steps = StepBudget::pace(gap, pass.backlogged, cx.vitals.reactions.awaits_spare_time);
-        cx.budget.has_time_to_spare = !pass.backlogged && !cx.budget.deferred_steps.is_used_up();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         note_lateness(cx, gap, pass);
@@ -78,8 +77,7 @@ impl<G: Game> Worker<G> {
         let Context { vitals, io, env, .. } = &self.cx;
         // A worker that admits everyone has no limit but its core.
         let has_room = vitals.load.sessions <= vitals.load.session_limit / 3 * 2
-            && u32::from(vitals.load.busy_percent)
-                <= knob!("K_EASE", FULL_PERCENT as usize / 3 * 2) as u32;
+            && u32::from(vitals.load.busy_percent) <= FULL_PERCENT / 3 * 2;
         (vitals.reactions.is_calm && has_room).then(|| io.links.least_round_trip(env.now, PAUSE))
     }
 
@@ -141,8 +139,7 @@ impl<G: Game> Worker<G> {
         });
         cx.vitals.expected = expected;
         if self.debt_timer.fire(cx.env.now, INTERVAL) {
-            cx.env.doubles_states = knob!("K_STATE", 1) == 1
-                && replay_debt::is_too_large(&self.shards, &cx.env.settings);
+            cx.env.doubles_states = replay_debt::is_too_large(&self.shards, &cx.env.settings);
         }
         out.to_store.extend(cx.vitals.store.poll_probe(cx.env.now, cx.env.cluster.id));
         self.control.run(cx, &mut self.shards, census, led);

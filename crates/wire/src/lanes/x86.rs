@@ -17,11 +17,6 @@ const PLACES: [Block; 2] = [
     0x1011_1213_1415_1617_1819_1a1b_1c1d_1e1f_u128.to_be_bytes(),
 ];
 
-static HAS_TWO_LANES: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-    std::env::var("K_LANES").is_err()
-        || std::env::current_exe().is_ok_and(|it| !it.ends_with("surefoot"))
-});
-
 /// The widest registers that have AES instructions on this processor.
 #[derive(Clone, Copy)]
 pub enum Cpu {
@@ -34,7 +29,7 @@ impl Cpu {
     pub fn find() -> Option<Cpu> {
         match X64V4xToken::summon() {
             Some(token) => Some(Cpu::FourLanes(token)),
-            None => X64V3CryptoToken::summon().filter(|_| *HAS_TWO_LANES).map(Cpu::TwoLanes),
+            None => X64V3CryptoToken::summon().map(Cpu::TwoLanes),
         }
     }
 
