@@ -61,6 +61,7 @@ The last is the price of a search that never gives up. Instances that lie apart 
 `cargo xtask trials contact` plays Hockey on four servers and two view servers. [The guide](../../docs/contact.md#measured) has the figures.
 
 - Against honest attackers, the deepest was 693 mm short of the guards' line in every run. That is where a disc of 800 mm rests between two guards, so nobody sank in at all, with kills or without.
-- The gate is 2.4 m wide, where the model's was 3 m, and it jams: bots press straight on, and never step aside.
+- The gate is 2.4 m wide, where the model's was 3 m, and it jams: 33 of 200 got through in one run, and 3 in the other. The likely cause is that bots press straight on and never step aside, but the fence was not ruled out.
+  A jammed crowd moves little, so its corrections may be fewer than those of one that flows.
 - Seven who dodge in a brawl were corrected 1.25 times a second each. No aim covers that, but it is what players will feel most.
 - Not measured: the capacity with 30% of the players in contact. Hockey's bots are all solid and play in one square, and the question needs a quiet machine.
