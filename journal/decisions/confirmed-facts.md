@@ -32,7 +32,7 @@ All but the last were judged on paper.
 
 - A change that meets no other takes a second commit in the store before its answer.
 - A confirmed change waits for shard 0's failover if its fact is changed again within one poll, and the leader dies before the second change is confirmed.
-- A server that starts while shard 0 is stalled, on a log that ends with an unconfirmed change, has no facts for its players until the stall ends.
+- A server that starts while shard 0 is stalled, on a log that ends with an unconfirmed change, had no facts for its players until the stall ended. It now [borrows them](#the-first-facts-after-a-restart).
 
 ## What it showed
 
@@ -41,7 +41,27 @@ The story `facts` now judges every index that a worker is given: none may lack a
 Both schedules ran unchanged with seed 1, on a dev build, and W1 held in both. They shared four cores with a compiler or the simulator, and each broke one limit of time in the view servers: over 1% of rewinds failed in `world-unconfirmed` (W3), and a neighbour waited 0.6 s in `world-losses` (N2).
 
 A second run of each, on calm cores, used the same programs with a later client, whose protocol of views differed, so only W1 counts. It held in `world-unconfirmed`. **It broke once in `world-losses`,** in 3.4 million checks: 0.9 s after a stop of everything, a player learnt a value again that it had lacked within its region.
-We did not trace that. The likely cause is the gate: the stop left an unconfirmed change in the store, so each new process had no facts until shard 0 served and had confirmed it. Shard 0 itself waits 400 ms for facts, and the other shards then start without them.
-Two cures are open: a stopping server confirms and marks what it holds, or shard 0 answers for the head before it serves players.
 
-A change's latency, and `cargo xtask trials world`, have not been measured again.
+## The first facts after a restart
+
+That record shows the cause. A change was sent at 9.37 s, as the servers stopped, and got no answer. The store no longer had what it might have replaced, so each new process held back the whole log.
+Only shard 0 could confirm it, and shard 0 was itself waiting for facts. So all 48 shards waited out their 400 ms, and served from 10.45 s. The first change was confirmed at 10.52 s. Two states in between lacked a fact within its region.
+The gap was 70 ms. The 0.9 s was only when the judge saw that player know the fact again.
+
+| Option | Why not |
+| --- | --- |
+| A stopping server confirms and marks what it holds | Shard 0 may have stopped first, and a crash has no such moment |
+| A fresh process shows the facts that the unconfirmed change has left alone | A player could then know half of an earlier change |
+| The store keeps a replaced record until its successor is confirmed | It is the only exact cure. But an earlier build would never remove such a record, so a deleted fact could return. It also changes all that the first table lists |
+| **Shard 0 leads at once, and holds its players back** | Chosen, with the three changes below |
+
+- A shard that waits for facts has its server ask and confirm at once, without the 60 and 400 ms.
+- A worker with no facts at all waits for 1 s, since shard 0's servers may start a little later.
+- A server whose gate has held back everything for 100 ms borrows the index that a peer's workers have.
+
+The loan ends the last delay under [What it costs](#what-it-costs), wherever one peer has run on. That was a wrong answer too, and lasted for as long as the stall.
+The other delay remains, and is bounded by a failover, which W1 allows. Shard 0's heir used to add 400 ms to it if only that shard knew of the confirmation, and no longer does.
+
+One case is left in the known issues: every server has restarted, and shard 0 is served over a second after another shard.
+
+RESULTS

@@ -44,6 +44,11 @@ impl Atlas {
         Ok(fact.into())
     }
 
+    /// A fact's bytes, without their padding.
+    pub(crate) fn bytes_of<'a>(&self, fact: &'a Fact) -> &'a [u8] {
+        &fact.bytes[..self.layout.fact_bytes]
+    }
+
     pub(crate) fn get(&self, name: &str) -> Option<&Fact> {
         self.by_name.get(name).map(|it| &**it)
     }

@@ -68,6 +68,30 @@ impl Gate {
         self.waiting.front().map(|it| it.read_at)
     }
 
+    /// Whether facts of this position, or later ones, have passed.
+    pub fn has_passed(&self, position: u64) -> bool {
+        self.position >= position
+    }
+
+    /// The last facts that have passed.
+    pub fn last_passed(&self) -> Option<Arc<Facts>> {
+        self.passed.last().cloned()
+    }
+
+    /// Since when the workers have had no facts at all, though some wait.
+    pub fn holds_back_all_since(&self) -> Option<Time> {
+        self.waits_since().filter(|_| self.passed.is_empty())
+    }
+
+    /// Lets a peer's confirmed facts pass in place of none, if they come before all that wait.
+    pub fn pass_borrowed(&mut self, facts: Facts) -> Option<Arc<Facts>> {
+        self.holds_back_all_since()?;
+        self.waiting.front().filter(|it| facts.position < it.tip.position)?;
+        self.position = facts.position;
+        self.passed.push(facts.into());
+        self.last_passed()
+    }
+
     /// How far the log with this tip is known to be confirmed.
     fn confirmed_part(&self, tip: Tip) -> u64 {
         let position = match tip.term {

@@ -72,11 +72,13 @@ impl<H: Host> Service<H> {
         loop {
             self.host.sleep(POLL_EVERY).await;
             let waited = self.gate.lock().waits_since().map(|it| self.host.now() - it);
-            if waited < Some(UNMARKED_IS_ASKED_AFTER) || self.host.check_open(None).is_err() {
-                continue;
-            }
-            self.offer(FactsOffer::default()).await.ok();
-            if waited >= Some(UNMARKED_IS_ADOPTED_AFTER)
+            // A shard's players stand still until its server has the facts that they went by.
+            let is_needed = || !self.gate.lock().has_passed(self.shown.load(Relaxed));
+            let is_due = |after| waited.is_some_and(|it| it >= after || is_needed());
+            if is_due(UNMARKED_IS_ASKED_AFTER)
+                && self.host.check_open(None).is_ok()
+                && self.offer(FactsOffer::default()).await.is_ok()
+                && is_due(UNMARKED_IS_ADOPTED_AFTER)
                 && let Some(tip) = self.held()
                 && self.confirm(tip).await.is_err()
             {

@@ -7,11 +7,12 @@ use anyhow::Result;
 use http::StatusCode;
 use parking_lot::Mutex;
 use surefoot_game::SurroundingsLayout;
-use surefoot_types::facts::Fact;
+use surefoot_types::facts::{Fact, Facts};
 use surefoot_types::facts_head::Tip;
 
 use crate::gate::{Gate, Replacement, Version};
 use crate::keeper::BATCH;
+use crate::loans::ConfirmedFacts;
 use crate::markers::{CONFIRMED, OVERWRITTEN};
 use crate::service::Change;
 use crate::{Answer, Atlas, Edit, Host, Migration, Mirror, Refusal, Sketch, Value, receipts};
@@ -114,6 +115,31 @@ impl Holding {
         }
         self.unplaced = Vec::new();
         Ok(())
+    }
+
+    /// The workers' `facts`, for a peer.
+    pub fn pack(&self, host: &impl Host, facts: &Facts) -> ConfirmedFacts {
+        let game_version = host.game_version();
+        let value = |it: &Fact| {
+            let bytes = self.atlas.bytes_of(it).into();
+            (it.revision, Value { region: it.region, game_version, bytes })
+        };
+        ConfirmedFacts {
+            position: facts.position,
+            unreadable: facts.unreadable.clone(),
+            values: facts.all().into_iter().map(value).collect(),
+        }
+    }
+
+    /// A peer's facts, for the workers, unless the game here cannot read one of them.
+    pub fn unpack(&self, host: &impl Host, lent: ConfirmedFacts) -> Option<Facts> {
+        let values = Vec::from_iter(lent.values.iter().map(|(revision, it)| Some((*revision, it))));
+        let mut facts = Facts::default();
+        for known in self.as_players_know(host, &values, Migration::Stored).ok()? {
+            facts.insert(known.ok()??);
+        }
+        (facts.position, facts.unreadable) = (lent.position, lent.unreadable);
+        Some(facts)
     }
 
     /// For each value, why no player could know it, if none could.

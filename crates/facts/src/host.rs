@@ -14,7 +14,9 @@ use surefoot_types::map::ServerId;
 use surefoot_types::store::Run;
 
 use crate::turns::Word;
-use crate::{Answer, Append, Fence, Head, Loan, PAGE_RECORDS, Page, PassedOn, Record};
+use crate::{
+    Answer, Append, ConfirmedFacts, Fence, Head, Loan, PAGE_RECORDS, Page, PassedOn, Record,
+};
 
 /// What one server tells another, which gives it to [`Service::answer`](crate::Service::answer).
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -113,6 +115,8 @@ pub trait Host {
     fn send(&self, to: ServerId, message: Message) -> impl Future<Output = Option<Holds>>;
     /// Calls [`Service::lend`](crate::Service::lend) on a peer.
     async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan>;
+    /// Calls [`Service::lend_confirmed`](crate::Service::lend_confirmed) on a peer.
+    async fn borrow_confirmed(&self, from: ServerId, least: u64) -> Option<ConfirmedFacts>;
     /// Calls [`Service::change_for_peer`](crate::Service::change_for_peer) on a peer.
     async fn pass_on(
         &self,

@@ -25,6 +25,7 @@ mod writer;
 pub use self::atlas::{Atlas, Sketch};
 pub use self::host::{Holds, Host, Message, Migration, Unanswered};
 pub use self::keeper::Keeper;
+pub use self::loans::ConfirmedFacts;
 pub use self::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 pub use self::markers::Fence;
 pub use self::mirror::{Loan, Mirror};

@@ -1,17 +1,22 @@
 //! While the store does not answer, or is not believed, a server gets the changes that it lacks from its peers.
 //!
 //! So a change that was confirmed in the store's last moment still reaches every player in time.
+//!
+//! A server that starts may find that the log ends with an unconfirmed change, and the store no longer has
+//! what that replaced. Until shard 0 has confirmed it, such a server borrows what a peer's workers have.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use surefoot_types::map::ServerId;
 
 use crate::keeper::POLL_EVERY;
-use crate::{Head, Host, Loan, Message, Mirror, Service};
+use crate::{Head, Host, Loan, Message, Mirror, Service, Value};
 
 const STORE_IS_LATE_AFTER: Duration = Duration::from_millis(40);
 /// With so many in each round, a change reaches eight servers in about three rounds, and a hundred in five.
@@ -19,10 +24,55 @@ const PEERS_ASKED: usize = 3;
 /// That is for a million facts.
 const ALL_WITHIN: Duration = Duration::from_secs(20);
 pub const NEWS_WITHIN: Duration = Duration::from_secs(2);
+/// A change is mostly confirmed sooner than a whole world is lent.
+const CONFIRMED_ARE_BORROWED_AFTER: Duration = Duration::from_millis(100);
+
+/// What one server's workers have, for another whose workers have none.
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmedFacts {
+    pub(crate) position: u64,
+    pub(crate) unreadable: BTreeSet<u64>,
+    /// Each with its revision.
+    pub(crate) values: Vec<(u64, Value)>,
+}
 
 impl<H: Host> Service<H> {
     /// It blocks while it takes a loan, and never returns.
     pub async fn keep_borrowing(&self) {
+        join(self.keep_borrowing_changes(), self.await_first_facts()).await;
+    }
+
+    /// Returns once the workers have facts.
+    async fn await_first_facts(&self) {
+        while self.gate.lock().last_passed().is_none() {
+            self.host.sleep(POLL_EVERY).await;
+            let waited = self.gate.lock().holds_back_all_since().map(|it| self.host.now() - it);
+            if waited >= Some(CONFIRMED_ARE_BORROWED_AFTER) {
+                self.borrow_confirmed().await;
+            }
+        }
+    }
+
+    async fn borrow_confirmed(&self) -> Option<()> {
+        let peers = self.host.peers_that_are_up().await?;
+        let peer = *peers.get(self.host.random().checked_rem(peers.len())?)?;
+        // It may be dead, or know that what waits here is confirmed.
+        self.ask(peer, Message::Ask).await?;
+        self.gate.lock().holds_back_all_since()?;
+        let least = self.gate.lock().marked;
+        let lent = self.host.within(ALL_WITHIN, self.host.borrow_confirmed(peer, least)).await??;
+        let facts = self.holding.lock().unpack(&self.host, lent)?;
+        let mut gate = self.gate.lock();
+        gate.pass_borrowed(facts).map(|it| self.show(it))
+    }
+
+    /// The other end of [`Host::borrow_confirmed`]. It blocks.
+    pub fn lend_confirmed(&self, least: u64) -> Option<ConfirmedFacts> {
+        let facts = self.gate.lock().last_passed().filter(|it| it.position >= least)?;
+        Some(self.holding.lock().pack(&self.host, &facts))
+    }
+
+    async fn keep_borrowing_changes(&self) {
         // A peer that has just died must not hold up the next round.
         let mut loans = FuturesUnordered::new();
         loop {

@@ -1,6 +1,7 @@
 //! What a server's API asks of the facts, and the state that its tasks share.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use surefoot_game::{SurroundingsLayout, Time};
+use surefoot_types::facts::Facts;
 use surefoot_types::facts_head::{FactsHead, Tip};
 use surefoot_types::map::ServerId;
 
@@ -249,10 +251,13 @@ impl<H: Host> Service<H> {
     pub(crate) fn learn(&self, confirmed: Tip) {
         let mut gate = self.gate.lock();
         gate.confirmed = gate.confirmed.max(confirmed);
-        if let Some(facts) = gate.pass() {
-            self.shown.fetch_max(facts.position, Relaxed);
-            self.host.publish(facts);
-        }
+        gate.pass().into_iter().for_each(|facts| self.show(facts));
+    }
+
+    /// The caller holds the gate, so that no facts overtake later ones.
+    pub(crate) fn show(&self, facts: Arc<Facts>) {
+        self.shown.fetch_max(facts.position, Relaxed);
+        self.host.publish(facts);
     }
 
     async fn queue<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {

@@ -106,6 +106,11 @@ impl Facts {
         listed.map(|it| &**it).filter(move |it| it.region.meets(&reach))
     }
 
+    /// Each fact once, in order of revision.
+    pub fn all(&self) -> Vec<&Fact> {
+        each_once(self.tables.iter().flat_map(|it| it.values()).flat_map(|it| &**it).collect())
+    }
+
     /// Whether every player in `region`, with so many `slots`, could know one more fact.
     pub fn check_room(&self, region: &Region, slots: usize) -> Result<(), Crowded> {
         if let Some(point) = covered_point(*region, self.regions_meeting(region), slots) {
@@ -127,15 +132,20 @@ impl Facts {
             }
         }
         found.retain(|fact| fact.region.meets(region));
-        found.sort_unstable_by_key(|fact| fact.revision);
-        found.dedup_by_key(|fact| fact.revision);
-        found.iter().map(|fact| fact.region).collect()
+        each_once(found).iter().map(|fact| fact.region).collect()
     }
 
     #[inline]
     fn list(&self, cell: Cell) -> &[Arc<Fact>] {
         self.tables[table_of(cell)].get(&cell).map_or(&[], |list| list)
     }
+}
+
+/// A fact is listed in each of its cells.
+fn each_once(mut listed: Vec<&Arc<Fact>>) -> Vec<&Fact> {
+    listed.sort_unstable_by_key(|fact| fact.revision);
+    listed.dedup_by_key(|fact| fact.revision);
+    listed.into_iter().map(|fact| &**fact).collect()
 }
 
 #[inline]

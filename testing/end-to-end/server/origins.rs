@@ -59,7 +59,9 @@ fn only_a_server_of_the_same_origin_is_told_or_believed() {
         let response = request.bearer_auth(rig.secrets.admin[0].reveal()).send().unwrap();
         (response.status().as_u16(), response.text().unwrap())
     };
-    for path in ["forwarded_requests", "facts/message", "facts/loan", "facts/edits"] {
+    for path in
+        ["forwarded_requests", "facts/message", "facts/loan", "facts/confirmed", "facts/edits"]
+    {
         for (named, reason) in [
             (&[ours ^ 1, 0, 0][..], "another cluster"),
             (&[ours, 1, 0], "a patch"),

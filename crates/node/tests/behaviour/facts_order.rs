@@ -2,11 +2,15 @@
 
 use std::sync::{Arc, LazyLock};
 
-use surefoot_game::{Game, Region, Tick};
+use surefoot_game::{Game, Region, SessionId, Tick};
+use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::facts::{Fact, Facts};
+use surefoot_node::facts_head::FactsOffer;
 
-use crate::cluster::Cluster;
 use crate::cluster::toy::{HAS_WORLD, TOY};
+use crate::cluster::{Cluster, SERVERS};
+use crate::damage::answer;
+use crate::eras::play_in_next_era;
 
 /// Gives those servers the facts as of `position`: one with this revision, or none.
 fn tell(cluster: &mut Cluster, to: impl Fn(usize) -> bool, position: u64, revision: Option<u64>) {
@@ -97,4 +101,26 @@ fn an_heir_makes_no_step_while_it_waits_briefly_for_the_facts() {
     tell(&mut cluster, |_| true, 2, Some(2));
     cluster.run(10);
     assert!(cluster.leader() != leader && confirmed(&cluster).0 > before.0);
+}
+
+/// The store's log ends with a change that is not confirmed, so no server has facts until shard 0 answers.
+#[test]
+fn after_a_stop_of_everything_shard_0_answers_for_the_head_before_its_players_step() {
+    let mut cluster = leader_ahead(Some(1), Some(2));
+    (0..SERVERS).for_each(|it| cluster.stop(it));
+    cluster.run(10);
+    let before = confirmed(&cluster);
+    (0..SERVERS).for_each(|it| cluster.start(it));
+    cluster.run_until(|it| it.placement.1.era > before.0.era() && it.placement.1.claim.is_none());
+    cluster.run(5);
+    let head = answer(&mut cluster, Request::FactsHead(FactsOffer::default()));
+    assert!(matches!(head, Response::FactsHead(_)), "{head:?}");
+    cluster.run(50);
+    let command = Request::Command { session: SessionId(10), key: 1, bytes: [0; _] };
+    let refusal = answer(&mut cluster, command);
+    assert!(matches!(refusal, Response::Failed(Failure::Busy)), "{refusal:?}");
+    assert_eq!(confirmed(&cluster), before);
+    tell(&mut cluster, |_| true, 3, Some(3));
+    play_in_next_era(&mut cluster);
+    assert_eq!(confirmed(&cluster).1, Some(3));
 }

@@ -7,9 +7,10 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use surefoot_facts::{
-    Answer, Append, Fence, Head, Holds, Host, Loan, Message, Migration, Page, PassedOn, Record,
-    Refusal, Unanswered,
+    Answer, Append, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration, Page,
+    PassedOn, Record, Refusal, Unanswered,
 };
 use surefoot_game::Time;
 use surefoot_node::admin::{Request, Response};
@@ -32,6 +33,7 @@ use crate::worker::Control;
 pub const MESSAGE_PATH: &str = "/internal/v1/facts/message";
 /// Where it lends facts, as postcard.
 pub const LOAN_PATH: &str = "/internal/v1/facts/loan";
+pub const CONFIRMED_PATH: &str = "/internal/v1/facts/confirmed";
 /// Where the writer takes the changes that are passed on.
 pub const EDITS_PATH: &str = "/internal/v1/facts/edits";
 
@@ -59,6 +61,11 @@ impl Server {
     fn post(&self, to: ServerId, path: &str, body: &impl Serialize) -> Option<RequestBuilder> {
         Some(self.hub.call(Method::POST, to, path)?.json(body))
     }
+}
+
+async fn fetch_loan<T: DeserializeOwned>(call: RequestBuilder) -> Option<T> {
+    let answer = call.send().await.ok()?.error_for_status().ok()?;
+    postcard::from_bytes(&answer.bytes().await.ok()?).ok()
 }
 
 impl Host for Server {
@@ -160,8 +167,11 @@ impl Host for Server {
     }
 
     async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan> {
-        let answer = self.post(from, LOAN_PATH, &ours)?.send().await.ok()?;
-        postcard::from_bytes(&answer.error_for_status().ok()?.bytes().await.ok()?).ok()
+        fetch_loan(self.post(from, LOAN_PATH, &ours)?).await
+    }
+
+    async fn borrow_confirmed(&self, from: ServerId, least: u64) -> Option<ConfirmedFacts> {
+        fetch_loan(self.post(from, CONFIRMED_PATH, &least)?).await?
     }
 
     async fn pass_on(

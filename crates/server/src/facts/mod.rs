@@ -12,7 +12,7 @@ use futures::executor::block_on;
 use surefoot_facts::{Record, Service, Value};
 use surefoot_game::Region;
 
-pub use self::host::{EDITS_PATH, LOAN_PATH, MESSAGE_PATH, Server};
+pub use self::host::{CONFIRMED_PATH, EDITS_PATH, LOAN_PATH, MESSAGE_PATH, Server};
 pub use self::note::noted_in;
 use crate::api::Fact;
 use crate::hub::Hub;

@@ -135,7 +135,19 @@ pub async fn passed_on(State(hub): Shared, Json(it): Json<PassedOn>) -> Answer<J
 
 pub async fn lend(State(hub): Shared, Json(theirs): Json<Head>) -> Answer<Vec<u8>> {
     let facts = hub.facts.get()?.clone();
-    let loan = hub.for_batches.spawn_blocking(move || postcard::to_stdvec(&facts.lend(theirs)));
+    encode_loan(&hub, move || facts.lend(theirs)).await
+}
+
+pub async fn lend_confirmed(State(hub): Shared, Json(least): Json<u64>) -> Answer<Vec<u8>> {
+    let facts = hub.facts.get()?.clone();
+    encode_loan(&hub, move || facts.lend_confirmed(least)).await
+}
+
+async fn encode_loan<T: Serialize>(
+    hub: &crate::hub::Hub,
+    lend: impl FnOnce() -> T + Send + 'static,
+) -> Answer<Vec<u8>> {
+    let loan = hub.for_batches.spawn_blocking(move || postcard::to_stdvec(&lend()));
     loan.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
 }
 

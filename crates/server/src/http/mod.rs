@@ -56,7 +56,7 @@ pub use self::feed::point;
 pub use self::metrics::Scrape;
 use crate::api;
 use crate::config::Config;
-use crate::facts::{EDITS_PATH, LOAN_PATH, MESSAGE_PATH};
+use crate::facts::{CONFIRMED_PATH, EDITS_PATH, LOAN_PATH, MESSAGE_PATH};
 use crate::hub::problem::{self, Answer, Refusal};
 use crate::hub::{Hub, route};
 
@@ -123,6 +123,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(patch::RESIDENTS_PATH, post(patch::residents))
         .route(MESSAGE_PATH, post(facts::answer_peer))
         .route(LOAN_PATH, post(facts::lend))
+        .route(CONFIRMED_PATH, post(facts::lend_confirmed))
         .route(route::LEADERS_PATH, get(leaders))
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::channel::oneshot;
 use surefoot_facts::{
-    Answer, Append, Fence, Head, Holds, Host, Loan, Message, Migration, Page, PassedOn, Record,
-    Service, Unanswered,
+    Answer, Append, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration, Page,
+    PassedOn, Record, Service, Unanswered,
 };
 use surefoot_game::Time;
 use surefoot_node::facts::Facts;
@@ -181,6 +181,10 @@ impl Host for Machine {
 
     async fn borrow(&self, from: ServerId, ours: Head) -> Option<Loan> {
         self.call(from, async move |it| it.lend(ours)).await
+    }
+
+    async fn borrow_confirmed(&self, from: ServerId, least: u64) -> Option<ConfirmedFacts> {
+        self.call(from, async move |it| it.lend_confirmed(least)).await?
     }
 
     async fn pass_on(

@@ -205,6 +205,9 @@ impl Scene {
             self.is_quiet.set(false);
             self.has_lost_disk.set(false);
         }
+        self.is_quiet.set(true);
+        let verdict = self.restart_during_a_change().await;
+        self.note(verdict, "after a restart during a change");
         self.is_over.set(true);
     }
 

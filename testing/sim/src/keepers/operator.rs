@@ -1,7 +1,10 @@
 //! What must hold once a round's faults have ended, and what an operator does if facts are in doubt.
 
+use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::{join_all, select};
 use surefoot_facts::Mirror;
 use surefoot_game::Time;
 
@@ -14,6 +17,8 @@ use super::store::NAMES_IN_A_TRANSACTION;
 const SERVED_WITHIN: Duration = Duration::from_secs(5);
 /// After that, every server's workers have the last change.
 const LEARNT_WITHIN: Duration = Duration::from_millis(200);
+/// So many messages, one after another, read the head, find holders and log the new head.
+const WAYS_TO_CONFIRM: u64 = 10;
 
 impl Scene {
     pub async fn settle(&self) -> Verdict {
@@ -26,11 +31,41 @@ impl Scene {
             }
             self.recover().await.map_err(|it| ("a stall", format!("even now, {it}")))?;
         }
+        self.judge.borrow_mut().end_round(self.now());
+        self.check_learnt(LEARNT_WITHIN).await
+    }
+
+    /// Servers stop just as the store takes a change, which is so left unconfirmed: either all of them,
+    /// or one while shard 0 is stalled. The new processes must have facts before their shards give up waiting.
+    pub async fn restart_during_a_change(self: &Rc<Self>) -> Verdict {
+        let mut stopped = self.ids();
+        if self.rng.borrow_mut().chance(0.5) {
+            stopped = vec![self.any_server()];
+            self.ids().into_iter().for_each(|it| self.shard.borrow_mut().lose(it));
+        }
+        let (tip, moment) = (|| self.store.borrow().log.head.position, Duration::from_micros(100));
+        let before = tip();
+        let written = async {
+            while tip() == before {
+                self.tasks.sleep(moment).await;
+            }
+        };
+        select(pin!(self.change([self.any_server(); 2])), pin!(written)).await;
+        self.log(format!("these stop: {stopped:?}"));
+        stopped.iter().for_each(|it| self.end(*it));
+        join_all(stopped.iter().map(|it| self.start(*it))).await;
+        while self.ids().into_iter().any(|it| self.process(it).is_none()) {
+            self.tasks.sleep(moment).await;
+        }
+        let ways = Duration::from_micros(WAYS_TO_CONFIRM * self.plan.slowest_way_us);
+        self.check_learnt(LEARNT_WITHIN + ways).await
+    }
+
+    async fn check_learnt(&self, within: Duration) -> Verdict {
         let (settled_at, shown) = (self.now(), self.shown.get());
-        self.judge.borrow_mut().end_round(settled_at);
         // Any server may inherit a shard whose players were shown a change that has been dropped.
         self.ids().into_iter().filter_map(|it| self.process(it)).for_each(|it| it.hurry_to(shown));
-        self.tasks.sleep(LEARNT_WITHIN).await;
+        self.tasks.sleep(within).await;
         for id in self.ids() {
             let facts = self.server(id).published.clone().filter(|it| it.position >= shown);
             let facts =

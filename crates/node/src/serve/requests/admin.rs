@@ -39,7 +39,12 @@ pub(in crate::serve) fn handle_request<G: Game>(
             request,
             Request::Era { .. } | Request::Residents { .. } | Request::FactsHead(_)
         );
-    if serving.is_stalled() && !is_awaited {
+    // The facts that its players wait for may need this very answer.
+    let is_stalled = match request {
+        Request::FactsHead(_) => serving.takes_no_entries(),
+        _ => serving.is_stalled(),
+    };
+    if is_stalled && !is_awaited {
         return serving.say_busy(id);
     }
     let time = serving.cx.env.wall_clock.world_time(serving.cx.env.now);
