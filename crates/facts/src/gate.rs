@@ -78,15 +78,20 @@ impl Gate {
         self.passed.last().cloned()
     }
 
-    /// Since when the workers have had no facts at all, though some wait.
-    pub fn holds_back_all_since(&self) -> Option<Time> {
-        self.waits_since().filter(|_| self.passed.is_empty())
+    /// The least position that is worth borrowing, if the workers have no facts, or none as late as `needed`.
+    pub fn lacks(&self, needed: u64) -> Option<u64> {
+        match self.passed.is_empty() {
+            true => Some(self.marked),
+            false => (!self.has_passed(needed)).then_some(needed),
+        }
     }
 
-    /// Lets a peer's confirmed facts pass in place of none, if they come before all that wait.
+    /// Lets a peer's confirmed facts pass, if they come after all that have passed and before all that wait.
     pub fn pass_borrowed(&mut self, facts: Facts) -> Option<Arc<Facts>> {
-        self.holds_back_all_since()?;
-        self.waiting.front().filter(|it| facts.position < it.tip.position)?;
+        let next = self.waiting.front()?.tip.position;
+        if !(self.position..next).contains(&facts.position) {
+            return None;
+        }
         self.position = facts.position;
         self.passed.push(facts.into());
         self.last_passed()

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -27,7 +28,7 @@ pub const NEWS_WITHIN: Duration = Duration::from_secs(2);
 /// A change is mostly confirmed sooner than a whole world is lent.
 const CONFIRMED_ARE_BORROWED_AFTER: Duration = Duration::from_millis(100);
 
-/// What one server's workers have, for another whose workers have none.
+/// What one server's workers have, for another whose workers lack them.
 #[derive(Serialize, Deserialize)]
 pub struct ConfirmedFacts {
     pub(crate) position: u64,
@@ -39,14 +40,13 @@ pub struct ConfirmedFacts {
 impl<H: Host> Service<H> {
     /// It blocks while it takes a loan, and never returns.
     pub async fn keep_borrowing(&self) {
-        join(self.keep_borrowing_changes(), self.await_first_facts()).await;
+        join(self.keep_borrowing_changes(), self.keep_borrowing_confirmed()).await;
     }
 
-    /// Returns once the workers have facts.
-    async fn await_first_facts(&self) {
-        while self.gate.lock().last_passed().is_none() {
+    async fn keep_borrowing_confirmed(&self) {
+        loop {
             self.host.sleep(POLL_EVERY).await;
-            let waited = self.gate.lock().holds_back_all_since().map(|it| self.host.now() - it);
+            let waited = self.gate.lock().waits_since().map(|it| self.host.now() - it);
             if waited >= Some(CONFIRMED_ARE_BORROWED_AFTER) {
                 self.borrow_confirmed().await;
             }
@@ -54,12 +54,13 @@ impl<H: Host> Service<H> {
     }
 
     async fn borrow_confirmed(&self) -> Option<()> {
+        let lacks = || self.gate.lock().lacks(self.shown.load(Relaxed));
+        lacks()?;
         let peers = self.host.peers_that_are_up().await?;
         let peer = *peers.get(self.host.random().checked_rem(peers.len())?)?;
         // It may be dead, or know that what waits here is confirmed.
         self.ask(peer, Message::Ask).await?;
-        self.gate.lock().holds_back_all_since()?;
-        let least = self.gate.lock().marked;
+        let least = lacks()?;
         let lent = self.host.within(ALL_WITHIN, self.host.borrow_confirmed(peer, least)).await??;
         let facts = self.holding.lock().unpack(&self.host, lent)?;
         let mut gate = self.gate.lock();
