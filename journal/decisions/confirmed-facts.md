@@ -57,11 +57,13 @@ The gap was 70 ms. The 0.9 s was only when the judge saw that player know the fa
 
 - A shard that waits for facts has its server ask and confirm at once, without the 60 and 400 ms.
 - A worker with no facts at all waits for 1 s, since shard 0's servers may start a little later.
-- A server whose gate has held back everything for 100 ms borrows the index that a peer's workers have.
+- A server whose gate has waited for 100 ms borrows the index that a peer's workers have, if its own have none or a shard needs a later one.
 
 The loan ends the last delay under [What it costs](#what-it-costs), wherever one peer has run on. That was a wrong answer too, and lasted for as long as the stall.
 The other delay remains, and is bounded by a failover, which W1 allows. Shard 0's heir used to add 400 ms to it if only that shard knew of the confirmation, and no longer does.
 
 One case is left in the known issues: every server has restarted, and shard 0 is served over a second after another shard.
 
-RESULTS
+The story `facts` now ends by stopping all servers, or one while shard 0 is stalled, just as the store takes a change. Of 100 seeds, 43 fail without the asking at once, and 54 without the loan.
+At first a server borrowed only once. Seed 202 showed that it could borrow from a peer that was a change behind, and stay there for the stall. Seeds 0 to 1,000 now pass.
+A test in `facts_order.rs` fails if shard 0 waits as a candidate. [Pass 19](../../reports/promises/19-d07d1808.md) has the runs with real servers.

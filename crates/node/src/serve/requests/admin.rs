@@ -27,24 +27,28 @@ use crate::store::Op;
 
 const EXPORT_PAGE: usize = 256;
 
-pub(in crate::serve) fn handle_request<G: Game>(
-    serving: &mut Serving<G>,
-    id: RequestId,
-    request: Request,
-    run: Run<G>,
-) {
+fn must_wait<G: Game>(serving: &Serving<G>, request: &Request) -> bool {
     // An operator's word or a dry run waits for these, and may be needed before the world can open.
     let is_awaited = serving.cx.vitals.is_patching
         && matches!(
             request,
             Request::Era { .. } | Request::Residents { .. } | Request::FactsHead(_)
         );
-    // The facts that its players wait for may need this very answer.
-    let is_stalled = match request {
+    match request {
+        _ if is_awaited => false,
+        // The facts that its players wait for may need this very answer.
         Request::FactsHead(_) => serving.takes_no_entries(),
         _ => serving.is_stalled(),
-    };
-    if is_stalled && !is_awaited {
+    }
+}
+
+pub(in crate::serve) fn handle_request<G: Game>(
+    serving: &mut Serving<G>,
+    id: RequestId,
+    request: Request,
+    run: Run<G>,
+) {
+    if must_wait(serving, &request) {
         return serving.say_busy(id);
     }
     let time = serving.cx.env.wall_clock.world_time(serving.cx.env.now);
