@@ -636,6 +636,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`lossy-and-short`](lossy-and-short.md) | Mended |
 | [`needless-detour`](needless-detour.md) | Mended |
 | [`covered-updates`](covered-updates.md) | Open |
+| [`first-steps-unfenced`](first-steps-unfenced.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
 | [`unreachable-and-short`](unreachable-and-short.md) | Mended |

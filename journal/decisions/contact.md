@@ -78,8 +78,8 @@ These are from the simulator's own game, with 1% loss. [Offers](offers.md) has t
 
 | What | Result | How |
 | --- | --- | --- |
-| Honest players through three guards | 0 in 1,563 charges, half of the runs with kills | `sim --contact wall --seeds 0..100`, at round trips of 20, 100 and 250 ms. A charge is counted for each 2 s that a charger plays |
-| Cheats through them | 0 in 503 | The same runs. They name no offer, an old one or a random one, and hold back inputs or run fast |
+| Honest players through three guards | 0 in 3,027 charges, half of the runs with kills | `sim --contact wall --seeds 0..200`, at round trips of 20, 100 and 250 ms. A charge is counted for each 2 s that a charger plays |
+| Cheats through them | 3 in 1,015 with no fault, and 11 more in runs with one | The same runs. They name no offer, an old one or a random one, and hold back inputs or run fast. The three had [just spawned](../bugs/first-steps-unfenced.md). The eleven were not traced |
 | A crowd of 200 through a door of 2.4 m | An overlap of 309 mm at p99, and 0.18 corrections a second | `sim --contact gate --seeds 0..4`, at 100 ms. The aim was 300 mm, for a door of 3 m. The corrections are over all 31 s, and not only the time in the crush |
 | A game without contact | 5,624 instructions an input at the servers before, and 5,632 after | The bench of `cargo xtask cost`, at `3ded79c1` and its parent. Counts of one build differ by up to 1% |
 

@@ -66,6 +66,17 @@ fn a_crowd_of_riders_is_shown_with_its_mounts() {
     check(Fixed { story: Some(Story::Riding), ..Fixed::default() }, 0..40);
 }
 
+/// About one seed in sixty shows it, so the sweep ends early.
+#[test]
+#[should_panic(expected = "first-steps-unfenced")]
+fn a_cheat_who_spawns_beside_a_guard_does_not_pass() {
+    let fixed = Fixed { contact: Some(Scene::Wall), ..Fixed::default() };
+    let summary = Simulator::<Skyreach>::new(fixed).sweep(168..800, 1);
+    for failure in summary.failures.values() {
+        assert!(!failure.verdict().contains("Sleeper"), "first-steps-unfenced: {failure}");
+    }
+}
+
 #[test]
 fn fifty_servers_ride_out_crashes() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::Crash]));
