@@ -70,6 +70,8 @@ pub(crate) struct Stream {
     update_bits: usize,
     whole_bits: usize,
     has_rested: bool,
+    /// Whether the last view had no room for somebody whom it chose.
+    has_overflowed: bool,
     /// The number of the last view's snapshot. Bit *n* says that it had a view *n* snapshots before that.
     snapshot: u32,
     snapshots_seen: u32,
@@ -119,6 +121,7 @@ impl Stream {
             update_bits: WHOLE_BITS / 2,
             whole_bits: WHOLE_BITS,
             has_rested: false,
+            has_overflowed: false,
             snapshot: 0,
             snapshots_seen: 0,
         }
@@ -207,6 +210,7 @@ impl Stream {
         }
         let (tick, to) = (sight.viewer.tick.0 as u32, (&mut shop.path, &mut *shop.entries));
         let (entries, sent) = self.write((sight.world, tick), &schedule, &mentioned, to);
+        self.has_overflowed = sent.counts.iter().sum::<usize>() < due.len();
         self.allowance_bytes -= (VIEW_OVERHEAD_BYTES + entries.len()) as isize;
         let is_partial = (sent.named < unsent || shop.chooser.is_still_looking(&self.memory))
             && self.number <= PARTIAL_VIEWS;
@@ -337,7 +341,9 @@ impl Stream {
         let on_credit = buys(self.allowance_bytes + CREDIT_BYTES, [strangers, 0, 0]);
         // So little is borrowed for the late that no turn is left out for it.
         let in_advance = buys(self.allowance_bytes + quota.income_bytes() / 2, [strangers, 0, 0]);
-        let count = buys(self.allowance_bytes, groups)
+        // A full datagram drops the highest handles, however urgent. They must not be dropped twice.
+        let room = MAX_PACKET_BYTES as isize * if self.has_overflowed { 7 } else { 8 } / 8;
+        let count = buys(self.allowance_bytes.min(room), groups)
             .max(in_advance.min(pressing))
             .max(on_credit.min(strangers.max(schedule.foremost.into())));
         let first = queue.len().saturating_sub(count);
