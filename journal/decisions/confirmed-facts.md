@@ -30,7 +30,7 @@ All but the last were judged on paper.
 
 ## What it costs
 
-- A change that meets no other takes a second commit in the store before its answer.
+- A change that meets no other takes a second commit in the store before its answer, which [adds 1 to 2 ms](#the-latency-of-a-lone-change).
 - A confirmed change waits for shard 0's failover if its fact is changed again within one poll, and the leader dies before the second change is confirmed.
 - A server that starts while shard 0 is stalled, on a log that ends with an unconfirmed change, had no facts for its players until the stall ended. It now [borrows them](#the-first-facts-after-a-restart).
 
@@ -67,3 +67,15 @@ One case is left in the known issues: every server has restarted, and shard 0 is
 The story `facts` now ends by stopping all servers, or one while shard 0 is stalled, just as the store takes a change. Of 100 seeds, 43 fail without the asking at once, and 54 without the loan.
 At first a server borrowed only once. Seed 202 showed that it could borrow from a peer that was a change behind, and stay there for the stall. Seeds 0 to 1,000 now pass.
 A test in `facts_order.rs` fails if shard 0 waits as a candidate. [Pass 19](../../reports/promises/19-d07d1808.md) has the runs with real servers.
+
+## The latency of a lone change
+
+Four servers of Puck ran in network namespaces on four cores, with the built-in store and no players. One backend made 100 changes, about 70 ms apart, through each server in turn. Both were dev builds, and they ran in turn.
+
+| In ms | Before the gate | With the gate |
+| --- | --- | --- |
+| p50 | 13.3, 13.9, 13.7 | 14.9, 15.1, 15.9 |
+| p90 | 16.8, 17.4, 17.2 | 17.9, 18.1, 18.5 |
+| Longest | 17.7, 18.6, 18.3 | 19.2, 19.5, 31.7 |
+
+A store whose commits wait for a standby adds more. That, and `cargo xtask trials world`, have not been measured.
