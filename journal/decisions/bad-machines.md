@@ -131,6 +131,21 @@ We then halved the threshold for noise and doubled its memory, let steps double,
 
 A fresh seed also showed one cause of the slow server's relapses. Its sessions rose at once when shards came back, and its busy time 0.4 s later, so it took itself for recovered. A limit now rises only 1.5 s after the last shard came.
 
+### T7 with these rules
+
+**T7 held in none of six turns,** in two runs of `bad-machines` on `d747b4b0`, with twelve servers and 40,000 players. The VM's host was crowded, so they cannot be compared with the three runs above.
+
+| The cores' wait for their host | On time | The worst server from 10 s into each turn | The longest pause | Logins refused at first |
+| --- | --- | --- | --- | --- |
+| 19% | 81.3% | 61, 20 and 64% | 1,576 ms, and 2.5 million inputs dropped | 7,662 |
+| 5% | 96.3% | 89, 91 and 73% | 353 ms | 8,293 |
+
+The second run shows a fault of the rule all the same. From the second turn on the fleet counted as noisy, so a server that was 74% late from load waited 4 s and gave a step, and needed 15 s to shed most of its players.
+Only a worker that is *held up* for most of its time skips the steps. One that is that late for any cause should too. That is not built.
+
+On that host `stalling_server` was wrong three times, with 48 to 62% on time at the worst server, and no shard moved. The generators of `slow_server` and `stall_backlog` did not keep up. On four quiet cores `stalling_server` was right in its one run, with the rules of `7820be32`.
+Of 400 fresh seeds of the story without `--noise`, 5 failed, and 0 of those for a storm. Seeds 1033 and 1115 broke T7 beside a slow server, and are not traced.
+
 ## Wrong guesses
 
 - **A late input is the worker's fault if its cause is.** With passes of 10 ms, as in the node's tests, every leader was late and every idle worker was not, so the shard went round. Over a hundred tests failed. Inputs now count only at a worker that is short of something.
