@@ -104,3 +104,21 @@ They do not compare with [the runs with halves](compact-packets.md#results), whi
 | A round trip of zero, three shards | 24.6 | 16.3 | 24.0 | 25.5 |
 | The same with 256 shards | 24.7 | 16.3 | 51.4 | 38.0 |
 | 100 ms and 1% loss, three shards | 40.8 | 17.2 | 24.2 | 26.1 |
+
+### What it costs in instructions
+
+`cargo xtask cost` counted 5,716 instructions an input on the servers at `69ead626`, which is 1.045 of the committed 5,469. A fresh count of `c917e6fb` gave 5,479. These are the differences by function, from one run of each.
+
+| Cause | Functions | Instructions an input |
+| --- | --- | --- |
+| Thinning, which the gate counts though the disk's thread does it | `read_slots` 72, `thin` 41, `Entry::read` 13, and probably `memcpy`'s 15 | 141 |
+| Whole digests in place of halves | `pack` −18, `apply` 15, `tally_all` −10 | −13 |
+| Labels of two bytes in bundles | `PlayersPort::receive` 17, the rig's `serve` 14 | 31 |
+| The step's new branches, for contact and for logging states twice as often | `handle_run` | 10 |
+| **Not traced.** The source of this function is unchanged, and its growth is spread over what it inlines | `Answers::make` | 29 |
+| All else, at under 4 a function | | 21 |
+| An accident, now mended: since there are two widths of lanes, each reply made a call to ask for them | `Option::filter` and its caller | 18 |
+
+So the committed figure is now 5,698, and the generator's 10,554 for 10,449. Its rise was not traced. Contact takes at most 0.2% from a game without it, by `handle_run`. The bench has no delay, so it does not count an input's fourth copy.
+
+The mend needed both `#[inline(always)]` and the removal of the closure. Either one alone left the call, and gained under 4.

@@ -167,7 +167,7 @@ impl Unencrypted {
         out: &mut [u8],
         (start, len): (usize, usize),
     ) {
-        let Some(start) = u32::try_from(start).ok().filter(|_| lanes::are_available()) else {
+        let (true, Ok(start)) = (lanes::are_available(), u32::try_from(start)) else {
             return key.encrypt(nonce, &mut out[start..]);
         };
         if self.count == lanes::BATCH {

@@ -65,7 +65,7 @@ fn is_small(len: usize, header_len: usize) -> bool {
 }
 
 /// Whether this processor can take several packets at once.
-#[inline]
+#[inline(always)]
 pub fn are_available() -> bool {
     #[cfg(target_arch = "x86_64")]
     return x86::Cpu::find().is_some();

@@ -25,7 +25,7 @@ pub enum Cpu {
 }
 
 impl Cpu {
-    #[inline]
+    #[inline(always)]
     pub fn find() -> Option<Cpu> {
         match X64V4xToken::summon() {
             Some(token) => Some(Cpu::FourLanes(token)),
