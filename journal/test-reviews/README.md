@@ -60,3 +60,4 @@ A test that is wrong may be replaced only by one as strict. Each page says which
 | [A thirty-sixth check](thirty-sixth-check.md) | What changed with dates, restores and the client's keys. One change was laxer, and is strict again. One case of a deleted script has no test |
 | [A thirty-seventh check](thirty-seventh-check.md) | What changed with slowed time, three followers, deadlines and the head of the facts. One weakened test had hidden a bug, and eight gaps are left |
 | [A thirty-eighth check](thirty-eighth-check.md) | What changed with compact packets, views of a crowd, departures and bad machines. One promise had been eased after a failure, and is restored. Its judge is still laxer |
+| [A thirty-ninth check](thirty-ninth-check.md) | What changed with contact, riding, whole digests and noisy fleets. The checker excuses too much in games with contact, and three promises say more than was shown |
