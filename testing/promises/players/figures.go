@@ -140,14 +140,14 @@ func listAge(view *Event, time uint64) float64 {
 	return max(view.Began-float64(time)/100, map[bool]float64{false: elapsed(float64(time)/100, view.At) - 0.05}[during(view.At, view.At, "beyond")])
 }
 
-// judgeRanking: each view has all of the nearest, and keeps none that is hidden or too far.
+// judgeRanking: each view that is not partial has all of the nearest.
 func (s *Story) judgeRanking(e *Event, nearest, wrong []uint64) {
 	if e.Scene.Slack == 0 && isCalmForViews(e.At-2, e.At) && slices.ContainsFunc(e.Scene.Figures, func(it Sight) bool { return sourceOf(it.ID) == crowd }) {
 		if checked["crowded"]++; !e.Scene.IsPartial && len(wrong) == 0 && len(nearest) >= quota-1 {
 			checked["ranked"]++
 		}
 	}
-	s.hold("F4", len(wrong) == 0 || e.Scene.IsPartial, e, "it lacks or wrongly keeps %v", wrong)
+	s.hold("F4", len(wrong) == 0 || e.Scene.IsPartial, e, "it lacks %v", wrong)
 }
 
 // judgeRankings leaves a view server no way round judgeRanking, such as partial views: in a crowd, half of the views must show a whole quota to be right.
@@ -183,9 +183,7 @@ func (s *Story) judgeScene(e *Event) map[uint32]uint64 {
 		if time, isKnown := times[sourceOf(it.ID)]; isKnown {
 			it, _ = figure(it.ID, time)
 			s.hold("F1", wasStreamed(it, e.At), e, "no list had %v", it)
-			if !show(it) {
-				wrong = append(wrong, it.ID)
-			}
+			s.hold("F1", show(it), e, "figure %d stays in view, and is hidden or too far", it.ID)
 		} else {
 			isAlive := slices.ContainsFunc(listsFrom(sourceOf(it.ID), it.Time), func(list *Event) bool {
 				return list.Text != "refused" && list.Began < e.At && it.ID%64 < list.Number && listAge(e, list.Tick) <= 2.5
