@@ -17,3 +17,5 @@ Before the large fleet, 25 machines try a fifth of each of the last two, to size
 In both runs of 200,000, inputs took 0.3 to 0.6 ms longer for a fifth of every other second, at every server at once. Only the stages that cross the network grew.
 The two runs began at different phases, yet the bump came 1.3 and 1.4 s into an even second of the wall clock. Then all our programs were stopped, and pairs of machines pinged each other. Their round trips had a bump at 1.4 to 1.6 s too, of 0.15 to 0.2 ms, both idle and beside the probe's traffic.
 So something in the hosts or their tunnels runs by the wall clock. We had suspected the store's check and etcd's discovery, which count from a server's start.
+
+Then a last question: do placement's final rules keep their gain for 200,000 on another fleet, and what do three followers cost there? That takes 66 machines, since each run destroys one.
