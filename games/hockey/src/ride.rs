@@ -7,7 +7,7 @@ use crate::{Input, State, rink};
 
 /// On the mount's shoulders, and a little behind.
 pub const SEAT_MM: [i16; 3] = [-200, 900, 0];
-/// From middle to middle. It leaves no room for a third skater between the two, whom the rider would jump.
+/// From middle to middle.
 const CLIMBS_WITHIN: u64 = 1_000;
 /// A rider falls off a mount that is suddenly further off than this along an axis, as after a face-off.
 pub(crate) const FALLS_OFF_BEYOND: u64 = 25_000;
@@ -22,7 +22,7 @@ pub(crate) fn step(state: &mut State, near: &Near) -> bool {
         let (theirs, at) = (Stance::read(it.saved), it.saved.position_mm);
         let apart = [0, 2].map(|axis| at[axis].abs_diff(from[axis]).min(FALLS_OFF_BEYOND + 1));
         let is_in_reach = match state.is_riding {
-            0 => apart.iter().map(|it| it.pow(2)).sum::<u64>() <= CLIMBS_WITHIN.pow(2),
+            0 => squared(from, at) <= CLIMBS_WITHIN.pow(2) && !is_anybody_between(near, from, at),
             _ => it.saved.session.0 == state.mount,
         };
         let is_near = apart.iter().all(|it| *it <= FALLS_OFF_BEYOND);
@@ -39,4 +39,15 @@ pub(crate) fn step(state: &mut State, near: &Near) -> bool {
         state.velocity = [0, 2].map(|axis| mount.body.velocity_mm[axis].into());
     }
     mount.is_some()
+}
+
+/// Two who are pressed into a gap from either side can reach each other, and the rider would jump the guards.
+fn is_anybody_between(near: &Near, rider: [i64; 3], mount: [i64; 3]) -> bool {
+    let mut others = near.bodies(rider).map(|it| it.saved.position_mm);
+    others.any(|it| squared(it, rider).max(squared(it, mount)) < squared(rider, mount))
+}
+
+/// The square of the distance, for two who are near.
+fn squared(one: [i64; 3], other: [i64; 3]) -> u64 {
+    [0, 2].map(|axis| one[axis].abs_diff(other[axis]).min(FALLS_OFF_BEYOND).pow(2)).iter().sum()
 }
