@@ -1,5 +1,6 @@
 //! Contact and riding on a cluster of Hockey's real servers, with two view servers.
 
+mod cheats;
 mod ride;
 mod rig;
 mod skater;
