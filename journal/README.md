@@ -31,6 +31,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Slowed time](decisions/slowed-time.md) | Falling behind is cheap, and a worker that cannot afford its players slows their time. Parking them in turns lost | Current |
 | [A disk that cannot keep up](decisions/slow-disks.md) | It leaves out what a later checkpoint replaces | Current |
 | [200,000 players, with servers to spare](decisions/fleet-with-spares.md) | What the shorter naps, the leaner packets and placement by lateness give on a fleet | Current |
+| [The million, with servers to spare](decisions/million-with-spares.md) | Where the time goes with 200,000 and a million players, and which periods of lateness are ours | Current |
 | [Where a datagram is dear](decisions/dear-datagrams.md) | Which periods, neighbours and priorities suit a fleet of VMs, and what grows with its size | Current |
 | [The hush](decisions/hush.md) | A shard that is stalled behind a full link quiets its clients, and the log, logins and peers then yield | Current |
 | [Pressure](decisions/pressure.md) | One measure and one table of reactions, the law that steers slowed time, the network's limit, and troubles that all share | Current |

@@ -89,7 +89,7 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 
 ## Not reached
 
-- The 731 unanswered sessions of [the overloaded million](../reports/million.md).
+- The 731 unanswered sessions of [the overloaded million](../reports/million.md), and the 406 of [the next](decisions/million-with-spares.md#a-million-on-twenty).
 - Corrections, and a fact that was known 0.45 s after its deletion, [among 100,000 facts](../reports/world.md).
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.

@@ -117,3 +117,6 @@ is_zero
 
 Once this is inlined into an `if`, Rust 1.95 loses the addition. Six lines show it at `-O`, and not with the MIR pass `SimplifyComparisonIntegral` turned off, nor with debug assertions or incremental builds. A nightly of 1.97 has it too.
 The first guesses were all of stale baselines, and cost two builds. What pointed elsewhere was the count of views that were taken, which was half of those sent. `crowd_cost 300 20 100 20 9000 rewinds` showed it in a second.
+
+It is Rust's issue 158206, mended in June 2026, so a later toolchain is the real cure. The pass deletes a comparison that is still used, which leaves a `bool` that is read and never set.
+We built `9d40a0de` and all its libraries for release with `--emit=mir`, and searched the 279,766 bodies for such a local. The search finds the six lines' one, and found no other. It would miss a local that is also set elsewhere.
