@@ -209,7 +209,11 @@ fn a_damaged_file_neither_objects_nor_vouches() {
     rig.wait(3);
     rot(&rig);
     rig.start(3);
-    wait_until("all is protected", || rig.admin(3).status().is_ok_and(|it| it.is_protected()));
+    // One that holds nothing would leave at the stop, and nobody waits for the word of one that has left.
+    wait_until("all is protected, and it leads again", || {
+        let leads = |it: &ShardStatus| it.leader.is_some_and(|it| it.server.0 == 3);
+        rig.admin(3).status().is_ok_and(|it| it.is_protected() && it.shards.iter().any(leads))
+    });
 
     rig.stop_all();
     rot(&rig);
