@@ -107,8 +107,7 @@ impl Traffic {
         // Copies stop once one link is found to be policed, so the others may never be.
         self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
         self.lately_losing += bytes * usize::from(link.loses_any());
-        // A link that is cut keeps the word of its last datagram, which says nothing of the present.
-        let is_losing = is_heard(now, link) && (link.order.loss.is_fresh() || link.says(JUST_LOST));
+        let is_losing = link.order.loss.is_fresh() || link.says(JUST_LOST);
         self.losing += bytes * usize::from(is_losing);
         self.swamped += bytes * usize::from(is_losing && link.doublings() > 1);
         let is_full = is_losing && link.is_policed() || link.detector.rtt().is_full(now);
