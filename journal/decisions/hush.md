@@ -44,6 +44,8 @@ Withheld inputs used to set the share, through what was served. A cut now goes b
 - **A policer's limit can simply be forgotten.** Its burst then let 1.9 times the players in, and the first were 93% on time. The limit now grows by 9% a second for 10 s. Six seeds had 99.2 to 100% with 6%, and four had 100% with 9%.
   That deleted the five minutes' memory, and the rule for a limit that is met twice. No other mechanism was deleted, and several were added.
 - **The hush is harmless to a server that is slow alone.** Its handover took 2.02 s, against 1.90. A worker that has stepped aside now keeps the usual windows and timeouts, which gives 1.98 s.
+- **One late echo is enough for everything.** In two seeds, it slowed time on a worker that was only cut off. Slowing now begins only after late echoes in two intervals. The figures above are from before that.
+  We first blamed a cut link's stale word of loss, and mending that changed nothing.
 
 ## Shorter labels
 
