@@ -37,6 +37,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`deleted-while-restore-reads`](deleted-while-restore-reads.md) | Mended |
 | [`backup-replaces-pipe`](backup-replaces-pipe.md) | Mended |
 | [`events-stranded`](events-stranded.md) | Mended |
+| [`dropped-events-revived`](dropped-events-revived.md) | Mended |
+| [`older-events-restored`](older-events-restored.md) | Open |
 | [`torn-facts-in-backup`](torn-facts-in-backup.md) | Mended |
 | [`restore-deletes-facts`](restore-deletes-facts.md) | Mended |
 | [`handover-takes-fact-back`](handover-takes-fact-back.md) | Mended |

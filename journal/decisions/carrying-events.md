@@ -36,8 +36,18 @@ The first rule had only the two replicas. Its test failed in 3 runs of 5, becaus
 
 ## Into the same cluster
 
-A restore into the cluster that the backup came from would repeat events that were acknowledged long ago, after later ones. A backend that keeps keys for a day would pay twice. So a shard ignores its own export, unless it has accepted a loss since, or its count is lower than it was.
-A new cluster cannot know what was acknowledged after the backup, so it gives them all.
+A restore into the cluster that the backup came from would repeat events that were acknowledged long ago, after later ones. A backend that keeps keys for a day would pay twice. So a shard ignores its own export.
+
+At first it made an exception if it had accepted a loss since, or its count was lower than it had been. That [broke the order](../bugs/dropped-events-revived.md).
+
+| After a loss | Why not |
+| --- | --- |
+| Take the backup's events if the shard has had none since | A second loss takes that knowledge too. And a full shard may have dropped them, and given later ones, before the first |
+| Keep the last tick given for each player | A loss takes that as well. It would also make each read a write, and grow with the players |
+| Count the backup's events as `dropped` | Most were probably acknowledged. `follows_loss` already says that some may be gone |
+| **Take none, and report `follows_loss`** | The cost: a restore straight after a loss no longer gives events that it could have given in order. They are still in the file, and a `PUT` without `cursor` gives them |
+
+A new cluster cannot know what was acknowledged after the backup, so it gives them all. That [can break the order too](../bugs/older-events-restored.md).
 
 ## Under load
 

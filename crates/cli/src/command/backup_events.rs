@@ -58,7 +58,7 @@ pub fn restore(
         client.import_events(shard, &unread, how).with_context(|| format!("shard {}", shard.0))?;
     }
     say(&format!(
-        "Restored {kept} unread events, but for any that this cluster has seen acknowledged."
+        "Restored {kept} unread events, unless the backup is of this cluster, which keeps its own."
     ))?;
     match total - kept {
         0 => Ok(()),

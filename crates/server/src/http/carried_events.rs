@@ -40,7 +40,7 @@ pub async fn export_events(
 /// Put exported events in front of a shard's own.
 ///
 /// A shard takes one such request in each era, so a repeat does nothing. Nor does one with the
-/// `cursor` of this very shard, unless that has lost events since.
+/// `cursor` of this very shard, which may have given later events of the same players since.
 #[utoipa::path(put, path = "/v1/shards/{shard}/events", tag = "backup",
     params(("shard" = u16, Path), EventsImport), request_body = UnreadEvents, responses((status = 204)))]
 pub async fn import_events(
@@ -71,19 +71,15 @@ pub async fn import_events(
             unfit.session
         )));
     }
-    let exported_at = Cursor::read(cursor, hub.cluster.id)?.shards.remove(&shard);
+    let is_own_export = Cursor::read(cursor, hub.cluster.id)?.shards.contains_key(&shard);
     // Those that such a shard no longer has, the backend has acknowledged, or is told of as a gap.
-    if !exported_at.is_some_and(|it| has_lost_none(&hub, shard, it, present)) {
+    // They stay dropped after a loss too, since that also takes the record of what has been read.
+    if !is_own_export {
         let mut carried = CarriedEvents { events: Vec::new(), dropped };
         carried.events.extend(events.into_iter().map(events::Event::from));
         carry(&hub, (shard, era), carried).await?;
     }
     Ok(StatusCode::NO_CONTENT)
-}
-
-fn has_lost_none(hub: &Hub, shard: ShardId, since: EventCursor, present: EventCursor) -> bool {
-    let salvaged_in = hub.coordinator.read(|map| Some(map.placements.get(&shard)?.1.salvaged_in));
-    salvaged_in.is_some_and(|it| it <= since.era) && since.count <= present.count
 }
 
 /// The shard first takes what the store keeps for it.

@@ -124,6 +124,54 @@ fn a_restore_into_the_same_cluster_repeats_no_event_that_was_acknowledged() {
     assert_eq!(read(&admin).0, unread);
 }
 
+/// Backs up unread events, has `lose` drop them, and restores once later ones have been acknowledged.
+/// Gives what is unread then.
+fn restore_after_later_events(lose: fn(&mut Studio) -> AdminClient) -> (Vec<Event>, Vec<Gap>) {
+    let mut studio = Studio::new();
+    cross(&studio.serve(server), 1);
+    let printed = cli(&studio, "backup");
+    assert!(printed.contains("events that your backend has not acknowledged"), "{printed}");
+    let admin = lose(&mut studio);
+    let (events, gaps, _) = read(&admin);
+    assert!(events.is_empty() && gaps.iter().any(|it| it.follows_loss), "{events:?} {gaps:?}");
+    cross(&admin, 3);
+    assert!(read(&admin).0.len() >= PLAYERS.len());
+    acknowledge(&admin);
+    cli(&studio, "restore");
+    let (events, gaps, _) = read(&admin);
+    (events, gaps)
+}
+
+#[test]
+fn a_restore_revives_no_event_that_an_accepted_loss_has_dropped() {
+    let (events, gaps) = restore_after_later_events(|studio| {
+        (0..4).for_each(|id| studio.signal(id, "KILL"));
+        (0..4).for_each(|id| fs::remove_dir_all(studio.path(&format!("data-{id}"))).unwrap());
+        (0..4).for_each(|id| studio.restart(id, server));
+        let admin = studio.client_of(0);
+        wait_until("the loss is accepted", || {
+            studio.pointed(&mut server()).args(["accept-loss", "--yes"]).output().unwrap();
+            let asked = EventsRequest { wait_ms: Some(0), ..EventsRequest::default() };
+            admin.events(&asked).is_ok_and(|it| it.missing_shards.is_empty())
+        });
+        admin
+    });
+    assert_eq!(events, []);
+    assert!(!gaps.is_empty() && gaps.iter().all(|it| it.follows_loss), "{gaps:?}");
+}
+
+#[test]
+#[should_panic(expected = "older-events-restored")]
+fn a_restore_revives_no_event_that_an_adoption_has_dropped() {
+    let (events, _) = restore_after_later_events(|studio| {
+        studio.stop();
+        forget_the_cluster(studio);
+        adopt(studio, &[], &[]);
+        studio.serve(server)
+    });
+    assert_eq!(events, [], "older-events-restored");
+}
+
 #[test]
 fn an_import_of_events_that_cannot_be_this_shards_is_refused() {
     let mut studio = Studio::new();
