@@ -56,3 +56,8 @@ The worst come first.
 | Hockey's tests have a cluster's weight in nextest. Vectors, literals and signatures follow the code | No assertion changed |
 
 The reader found no new loss or wrong answer in what it read of the lease, the gate of facts, thinning and the log of offers.
+
+## After the reading
+
+`a_damaged_file_neither_objects_nor_vouches` failed once: its server held nothing yet, so it left at the stop, and nobody waited for its word. The test now waits until that server leads again.
+Another model read that change and found it as strict, since it only adds a precondition. Nobody else has read the generators' turns at reading, or the rule that one late echo slows no time.
