@@ -128,6 +128,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [The checker](decisions/checker.md), [timing the players](decisions/crowd.md), [the lab](decisions/lab.md) | How a run is judged | Current |
 | [Loud stalls, judged reads and throttles](decisions/stalls-reads-throttles.md) | What readiness means; what the checker did not see; how a server is kept short | Current |
 | [A quick build, and one pool of tests](decisions/quick-build.md) | Why there is no link-time optimisation, how tests share the cores, and what a changed constant costs a studio | Current |
+| [A new compiler, fewer kits, and a shorter CI](decisions/housekeeping.md) | What Rust 1.101 broke, the one kit of the reproductions, the order of CI, and what the node had written twice | Current |
 | [Full-size trials](decisions/trials.md) | What they broke | Partly superseded by [stopped-time](decisions/stopped-time.md) |
 | [The simulator](decisions/simulator.md), [the model check](decisions/model-check.md), [fuzzing](decisions/fuzzing.md) | The bugs that each found | Current |
 | [The node's structure, and our names](decisions/structure.md) | How a restructuring was shown to change nothing; the old words and the new | Partly superseded by [splitting-by-job](decisions/splitting-by-job.md) |
@@ -154,7 +155,10 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Reading the guides as a studio](decisions/reading-the-docs.md) | What a first reader understood, and where the pages misled | Current |
 | [Views](decisions/views.md) | How the world is divided with no coordinator, and why a view server holds no token secret | Partly superseded by [view-budget](decisions/view-budget.md) |
 | [Contact](decisions/contact.md) | Why an offer's name is a field of the input and a mark a field of the state, what a login opened, and what the checker cannot know | Current |
+| [Marked steps](decisions/marked-steps.md) | How the checker replays steps whose offers no client heard | Current |
+| [A crowd at a gate](decisions/crowds-at-a-gate.md) | Why Hockey's skaters give way, and the rules that still jammed | Current |
 | [Offers](decisions/offers.md) | How bodies reach a player's owner, why they have a request of their own, and what a round costs | Current |
+| [The fence](decisions/fence.md) | The one rule that stops a burst, a stack of friends and a login from passing a wall, and what it costs | Current |
 | [Riding](decisions/riding.md) | Why a rider is shown on its mount and saved behind it, and where it lands | Current |
 | [Contact in the bindings](decisions/contact-bindings.md) | How a step in C reaches the slide, and why the game in the browser is Hockey | Current |
 | [A view as a budget](decisions/view-budget.md) | Two baselines for each neighbour, codes that fit themselves, priorities by a sweep, the delay, and how contact will use it | Partly superseded by [view-paths](decisions/view-paths.md) |

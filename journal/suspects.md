@@ -69,7 +69,7 @@ Each of these came from a tester or a reader, all of them models. "By reading" m
 | An event whose step has zeroed the surroundings gets the time 0 | No step may change them. `stage` refused such rules in the one run. Rules that do it too rarely for that check would give the time 0, by reading |
 | The simulator's `deposed-survivor` seed 124 gave a command a false tick | A cheat had two payloads at seven ticks, and the checker tried only six. With a wider search it replays the salvaged copy exactly |
 | A writer drops a change of facts that got 503 from it, though a repeat through another server was confirmed | In one run, both witnesses lost their disks, and the store went back and restarted again. They refused facts until the writer returned, and it put the change back. By reading, no gap is written until a witness or every member has answered |
-| A frozen server makes a change of facts that its backend has given up, after a later one | None of ten landed, when the backend had closed its connection. A request that the network holds cannot be told from a new one, so [the guide](../docs/world.md#facts) asks for `if_revision` |
+| A frozen server makes a change of facts that its backend has given up, after a later one | None of ten landed, when the backend had closed its connection. A request that the network holds cannot be told from a new one, so [the guide](../docs/build/world.md#facts) asks for `if_revision` |
 | `admitted/open` is never cleared | By reading, it only bars the way back to a release that cannot read what this one has saved, and that stays so. A later change of format will need a key of its own |
 | One damaged record fails every read of facts | By reading it does, with an error, and no wrong fact is given |
 | A login does not check expiry again after a wait for the store | By reading: the token was good when its Join came |
@@ -89,8 +89,9 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 
 ## Not reached
 
-- The 731 unanswered sessions of [the overloaded million](../reports/million.md), and the 406 of [the next](decisions/million-with-spares.md#a-million-on-twenty).
-- Corrections, and a fact that was known 0.45 s after its deletion, [among 100,000 facts](../reports/world.md).
+- The 731 unanswered sessions of [the overloaded million](../reports/million.md), the 406 of [the next](decisions/million-with-spares.md#a-million-on-twenty), and the 78 of [the last](decisions/million-with-spares.md#twenty-servers).
+- Corrections [among 100,000 facts](../reports/world.md), and a fact that was [once known 0.45 s after its deletion](../reports/promises/12-21b2c66a.md), in another run with few facts. The second was before [facts were redesigned](decisions/facts-head.md), with a compiler on the same cores.
+  We suspected that the thread which reads facts runs at a niceness of 10. Beside a compiler on four cores, a stand-in with 2 ms of work in each poll was up to 48 ms late at that niceness, and 11 ms at 0. That is too little to explain it, so nothing was changed.
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - A player's time after most clocks were ahead.

@@ -1,4 +1,4 @@
-# Three members, set as docs/etcd.md explains. Never restore them from a snapshot.
+# Three members, set as docs/operate/etcd.md explains. Never restore them from a snapshot.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

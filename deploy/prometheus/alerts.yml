@@ -1,4 +1,4 @@
-# Each alert has a section in docs/runbook.md or docs/runbook-load.md, and cases in alerts-test.yml.
+# Each alert has a section in docs/recover/runbook.md, and cases in alerts-test.yml.
 #
 # Every server reports on all the shards, and one that is cut off sees trouble that is only its
 # own. So the alerts on shards go by the median.
@@ -12,7 +12,7 @@ groups:
         annotations:
           summary: Shards are stalled, and their players cannot move.
           description: Bring back the servers that `surefoot status` names, and then run `surefoot resume`, or else `surefoot accept-loss`.
-          runbook: docs/runbook.md#surefootshardsstalled
+          runbook: docs/recover/runbook.md#surefootshardsstalled
 
       - alert: SurefootShardsUnserved
         expr: quantile(0.5, surefoot_shards{health="moving"}) > 0
@@ -20,7 +20,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Shards have not been served for a minute.
-          runbook: docs/runbook.md#surefootshardsunserved
+          runbook: docs/recover/runbook.md#surefootshardsunserved
 
       - alert: SurefootShardsUnprotected
         expr: quantile(0.5, surefoot_shards{health="unprotected"}) > 0
@@ -28,7 +28,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Some shards would survive fewer failures than they should.
-          runbook: docs/runbook.md#surefootshardsunprotected
+          runbook: docs/recover/runbook.md#surefootshardsunprotected
 
       - alert: SurefootNoServers
         expr: absent(up{job="surefoot"} == 1)
@@ -36,7 +36,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No server answers, so no other alert can be trusted.
-          runbook: docs/runbook.md#surefootnoservers
+          runbook: docs/recover/runbook.md#surefootnoservers
 
       - alert: SurefootServerDown
         expr: up{job="surefoot"} == 0
@@ -44,7 +44,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A server does not answer.
-          runbook: docs/runbook.md#surefootserverdown
+          runbook: docs/recover/runbook.md#surefootserverdown
 
       - alert: SurefootCoordinatorUnreachable
         expr: surefoot_coordinator_reachable == 0
@@ -52,7 +52,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A server cannot reach etcd, so it can take over no shard.
-          runbook: docs/runbook.md#surefootcoordinatorunreachable
+          runbook: docs/recover/runbook.md#surefootcoordinatorunreachable
 
       - alert: SurefootZoneDown
         expr: quantile by (member_zone) (0.5, surefoot_members{state="up"}) == 0
@@ -60,7 +60,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No server of a zone is up.
-          runbook: docs/runbook.md#surefootzonedown
+          runbook: docs/recover/runbook.md#surefootzonedown
 
       - alert: SurefootMajorityAtRisk
         expr: quantile(0.5, sum by (instance) (surefoot_members{state="down"}) / sum by (instance) (surefoot_members)) >= 0.25
@@ -68,7 +68,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A quarter of the members are down. Unless they were replaced, an outage of etcd may soon stop all play.
-          runbook: docs/runbook.md#surefootmajorityatrisk
+          runbook: docs/recover/runbook.md#surefootmajorityatrisk
 
       - alert: SurefootStoreAway
         expr: surefoot_store_health{health=~"unavailable|unlisted|not_saving"} == 1
@@ -77,7 +77,7 @@ groups:
         annotations:
           summary: A server cannot read or write the player store.
           description: Players in memory play on. Logins of all others wait until the store is back.
-          runbook: docs/runbook.md#surefootstoreaway
+          runbook: docs/recover/runbook.md#surefootstoreaway
 
       - alert: SurefootStoreRefused
         expr: surefoot_store_health{health=~"behind|superseded|empty|foreign"} == 1
@@ -86,7 +86,7 @@ groups:
         annotations:
           summary: The player store has lost writes, knows later leaders, is empty, or is another cluster's.
           description: It will not be used until an operator acts. `surefoot status` names the remedy.
-          runbook: docs/runbook.md#surefootstorerefused
+          runbook: docs/recover/runbook.md#surefootstorerefused
 
       - alert: SurefootFactsInDoubt
         expr: surefoot_facts_in_doubt == 1
@@ -95,7 +95,7 @@ groups:
         annotations:
           summary: A server can neither list nor change the world's facts.
           description: The player store is away, or may have lost changes of facts. `surefoot status` says which.
-          runbook: docs/runbook.md#surefootfactsindoubt
+          runbook: docs/recover/runbook.md#surefootfactsindoubt
 
       - alert: SurefootWorkerUnfit
         expr: surefoot_worker_condition{condition!~"fit|draining"} == 1
@@ -103,7 +103,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A worker has given its shards away.
-          runbook: docs/runbook.md#surefootworkerunfit
+          runbook: docs/recover/runbook.md#surefootworkerunfit
 
       - alert: SurefootDataSetAside
         expr: surefoot_disk_set_aside == 1
@@ -111,14 +111,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A worker found data that it could not read, and set it aside.
-          runbook: docs/runbook.md#surefootdatasetaside
+          runbook: docs/recover/runbook.md#surefootdatasetaside
 
       - alert: SurefootPlayersQuarantined
         expr: increase(surefoot_quarantines_total[15m]) > 0
         labels: { severity: warning }
         annotations:
           summary: The game's code has failed on a player.
-          runbook: docs/runbook.md#surefootplayersquarantined
+          runbook: docs/recover/runbook.md#surefootplayersquarantined
 
       - alert: SurefootNearlyFull
         expr: sum(surefoot_sessions) > 0.8 * sum(surefoot_session_limit)
@@ -126,7 +126,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The cluster has over 80% of the players that it could carry after a crash.
-          runbook: docs/runbook-load.md#surefootnearlyfull
+          runbook: docs/recover/runbook.md#surefootnearlyfull
 
       - alert: SurefootLoginsRefused
         expr: sum(rate(surefoot_logins_refused_total[2m])) > 0.1 * sum(rate(surefoot_logins_total[2m])) + 0.5
@@ -134,7 +134,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Many logins are refused.
-          runbook: docs/runbook-load.md#surefootloginsrefused
+          runbook: docs/recover/runbook.md#surefootloginsrefused
 
       - alert: SurefootLoginsRejected
         expr: sum(rate(surefoot_dropped_total{cause="login_rejected"}[2m])) > 5
@@ -142,7 +142,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Clients try to log in with the wrong version, or with bad tokens.
-          runbook: docs/runbook-load.md#surefootloginsrejected
+          runbook: docs/recover/runbook.md#surefootloginsrejected
 
       - alert: SurefootWorkerOverloaded
         expr: avg_over_time(surefoot_overload_level[2m]) > 0.5 or rate(surefoot_worker_cpu_seconds_total[2m]) > 0.9
@@ -150,7 +150,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A worker has no time to spare, so replies may be late.
-          runbook: docs/runbook-load.md#surefootworkeroverloaded
+          runbook: docs/recover/runbook.md#surefootworkeroverloaded
 
       - alert: SurefootSlowReplies
         expr: >-
@@ -161,14 +161,14 @@ groups:
         annotations:
           summary: A server answers over 1% of its inputs late.
           description: The label `cause` says why most of them are.
-          runbook: docs/runbook-load.md#surefootslowreplies
+          runbook: docs/recover/runbook.md#surefootslowreplies
 
       - alert: SurefootRepeatedFailovers
         expr: count_over_time((sum(increase(surefoot_failovers_total[1m])) > 0)[15m:1m]) > 3
         labels: { severity: warning }
         annotations:
           summary: Shards failed over in more than three of the last fifteen minutes.
-          runbook: docs/runbook-load.md#surefootrepeatedfailovers
+          runbook: docs/recover/runbook.md#surefootrepeatedfailovers
 
       - alert: SurefootPacketsLost
         expr: sum by (instance, link, cause) (rate(surefoot_socket_lost_total[2m])) > 10
@@ -176,7 +176,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Datagrams are lost on the machine itself.
-          runbook: docs/runbook-load.md#surefootpacketslost
+          runbook: docs/recover/runbook.md#surefootpacketslost
 
       - alert: SurefootManyFillers
         expr: sum(rate(surefoot_fillers_total[2m])) > 0.1 * sum(rate(surefoot_inputs_total[2m])) + 1000
@@ -184,7 +184,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The servers make up many steps, because players' inputs do not arrive.
-          runbook: docs/runbook-load.md#surefootmanyfillers
+          runbook: docs/recover/runbook.md#surefootmanyfillers
 
       - alert: SurefootRelayDown
         expr: up{job="surefoot-relay"} == 0 or min by (job, instance) (surefoot_relay_ready) == 0
@@ -192,7 +192,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A relay does not answer, or hears no server.
-          runbook: docs/runbook-load.md#surefootrelaydown
+          runbook: docs/recover/runbook.md#surefootrelaydown
 
       - alert: SurefootNoRelays
         expr: max(surefoot_relays_heard) == 0 and max(max_over_time(surefoot_relays_heard[1d])) > 0
@@ -200,7 +200,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No server hears a relay, so relayed players cannot play.
-          runbook: docs/runbook-load.md#surefootnorelays
+          runbook: docs/recover/runbook.md#surefootnorelays
 
       - alert: SurefootViewServerDown
         expr: up{job="surefoot-view"} == 0 or surefoot_view_ready == 0
@@ -208,7 +208,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A view server does not answer, or gets no frames.
-          runbook: docs/runbook-load.md#surefootviewserverdown
+          runbook: docs/recover/runbook.md#surefootviewserverdown
 
       - alert: SurefootNoViewServers
         expr: max(surefoot_views_heard) == 0 and max(max_over_time(surefoot_views_heard[1d])) > 0
@@ -216,7 +216,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No server hears a view server, so players see nobody else.
-          runbook: docs/runbook-load.md#surefootnoviewservers
+          runbook: docs/recover/runbook.md#surefootnoviewservers
 
       - alert: SurefootEventsUnread
         expr: max(surefoot_unread_events_oldest_seconds) > 60
@@ -224,7 +224,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The backend has left events unacknowledged for over a minute.
-          runbook: docs/runbook-load.md#surefooteventsunread
+          runbook: docs/recover/runbook.md#surefooteventsunread
 
       - alert: SurefootEventsNearlyDropped
         expr: max(surefoot_unread_events_fullest) > 2048
@@ -232,4 +232,4 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A shard holds over half of the 4,096 events that it can keep for the backend.
-          runbook: docs/runbook-load.md#surefooteventsnearlydropped
+          runbook: docs/recover/runbook.md#surefooteventsnearlydropped

@@ -38,7 +38,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`backup-replaces-pipe`](backup-replaces-pipe.md) | Mended |
 | [`events-stranded`](events-stranded.md) | Mended |
 | [`dropped-events-revived`](dropped-events-revived.md) | Mended |
-| [`older-events-restored`](older-events-restored.md) | Open |
+| [`older-events-restored`](older-events-restored.md) | Mended |
+| [`steps-before-first-facts`](steps-before-first-facts.md) | Mended |
 | [`torn-facts-in-backup`](torn-facts-in-backup.md) | Mended |
 | [`restore-deletes-facts`](restore-deletes-facts.md) | Mended |
 | [`handover-takes-fact-back`](handover-takes-fact-back.md) | Mended |
@@ -163,6 +164,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
+| [`fence-narrower-than-core`](fence-narrower-than-core.md) | Open |
+| [`fence-misses-heights`](fence-misses-heights.md) | Open |
+| [`newly-solid-unfenced`](newly-solid-unfenced.md) | Open |
 | [`view-keeps-old-rule`](view-keeps-old-rule.md) | Mended |
 | [`view-misses-patch`](view-misses-patch.md) | Mended |
 | [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Mended |
@@ -196,6 +200,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | Bug | State |
 | --- | --- |
 | [`collapse-outlives-cause`](collapse-outlives-cause.md) | Open |
+| [`ten-logins-a-second`](ten-logins-a-second.md) | Open |
 | [`slow-frames-lose-all`](slow-frames-lose-all.md) | Mended |
 | [`sync-standby-not-promoted`](sync-standby-not-promoted.md) | Mended |
 | [`loop-in-system-calls`](loop-in-system-calls.md) | Mended |
@@ -224,6 +229,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Mended |
 | [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Mended |
 | [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Mended |
+| [`way-back-stalls-facts`](way-back-stalls-facts.md) | Mended |
 | [`tie-bars-restart`](tie-bars-restart.md) | Mended |
 | [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Mended |
 | [`reordering-leader-stays-fit`](reordering-leader-stays-fit.md) | Mended |
@@ -638,9 +644,11 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`lossy-and-short`](lossy-and-short.md) | Mended |
 | [`needless-detour`](needless-detour.md) | Mended |
 | [`covered-updates`](covered-updates.md) | Open |
-| [`first-steps-unfenced`](first-steps-unfenced.md) | Open |
+| [`first-steps-unfenced`](first-steps-unfenced.md) | Mended |
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
 | [`unreachable-and-short`](unreachable-and-short.md) | Mended |
 | [`restless-carriers`](restless-carriers.md) | Mended |
 | [`resume-piles-up`](resume-piles-up.md) | Mended |
+| [`deep-queue-stall`](deep-queue-stall.md) | Open |
+| [`command-waits-out-faults`](command-waits-out-faults.md) | Open |

@@ -12,7 +12,7 @@ Runs that showed it: 4 of 4, and 0 of 3 with `--control`.
 
 ## The promise
 
-"`trial --backend COMMAND` runs a program of yours beside the players", and "the trial fails unless it then ends with 0" (docs/world.md).
+"`trial --backend COMMAND` runs a program of yours beside the players", and "the trial fails unless it then ends with 0" (docs/build/world.md).
 
 ## Cause
 

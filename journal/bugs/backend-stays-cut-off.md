@@ -13,7 +13,7 @@ Runs that showed it: 4 of 4, and 1 of 1 with `9f52cbd2`. 0 of 1 with `--control`
 
 ## The promise
 
-Each event "comes until it is acknowledged: through failovers" (docs/world.md, W2). A fault that is confined to one zone "loses nothing, needs no operator" (Z1). "Give your client several addresses", and after a 503 "send it again, to another server" (docs/api.md). `AdminClient` "moves on to the next server if one fails".
+Each event "comes until it is acknowledged: through failovers" (docs/build/world.md, W2). A fault that is confined to one zone "loses nothing, needs no operator" (Z1). "Give your client several addresses", and after a 503 "send it again, to another server" (docs/reference/api.md). `AdminClient` "moves on to the next server if one fails".
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, and 0 of 1 with `--control`, whose 503 is no JSON: 
 
 ## The promise
 
-C13: after 10 s without a state the client wants a token, and "goes on trying meanwhile". C7a: the page reconnects by itself (docs/browser.md).
+C13: after 10 s without a state the client wants a token, and "goes on trying meanwhile". C7a: the page reconnects by itself (docs/build/browser.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"If the code loops, hangs or crashes, one server at most is lost for that player" (docs/promises.md, S12).
+"If the code loops, hangs or crashes, one server at most is lost for that player" (docs/concepts/promises.md, S12).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `carried-after-family-change`
 
-Mended. A player who moved from IPv4 to IPv6 could stay [carried](../../docs/carrying.md).
+Mended. A player who moved from IPv4 to IPv6 could stay [carried](../../docs/internals/carrying.md).
 
 ## How it showed
 

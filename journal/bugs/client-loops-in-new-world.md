@@ -14,7 +14,7 @@ Runs that showed it: 3 of 3, and 0 of 3 when the same cluster is started again.
 
 ## The promise
 
-After a silence the client "logs in again" by itself (`docs/protocol.md`), and a login gets a state within 2 s (T5) or an explicit refusal (T5). No page says that a client must be made anew for a new cluster. `docs/protocol.md` even has a rule for a login that outlasts its cluster.
+After a silence the client "logs in again" by itself (`docs/protocol/protocol.md`), and a login gets a state within 2 s (T5) or an explicit refusal (T5). No page says that a client must be made anew for a new cluster. `docs/protocol/protocol.md` even has a rule for a login that outlasts its cluster.
 
 ## Cause, as the code was
 

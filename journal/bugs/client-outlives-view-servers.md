@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 if the last old one stays.
 
 ## The promise
 
-V4 and V5. "You start another: it takes its share of the tiles at once, and their clients follow", and "run at least two" (docs/views.md).
+V4 and V5. "You start another: it takes its share of the tiles at once, and their clients follow", and "run at least two" (docs/build/views.md).
 
 ## Cause
 

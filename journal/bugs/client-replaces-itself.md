@@ -12,7 +12,7 @@ The Join with the new cookie made a second connection. It resumed nothing, so it
 
 ## Fix
 
-A login that resumes nothing ignores a Welcome whose Join left before the last one that was challenged (`Login::is_news`, in crates/client/src/login.rs). Its next Join gets whichever Welcome holds. [The protocol](../../docs/protocol.md) says so for other clients.
+A login that resumes nothing ignores a Welcome whose Join left before the last one that was challenged (`Login::is_news`, in crates/client/src/login.rs). Its next Join gets whichever Welcome holds. [The protocol](../../docs/protocol/protocol.md) says so for other clients.
 
 The server could spare a login of the same attempt instead, but every row would have to keep its last attempt. Clients that are not rebuilt still have the bug.
 

@@ -16,7 +16,7 @@ A player logs in at 0, and moves to 500. `patch --keep-closed` switches to a sec
 
 ## The promise
 
-"The new build is tried on every online and saved player" (docs/patching.md). This player has not moved since the dry run: it could not.
+"The new build is tried on every online and saved player" (docs/operate/patching.md). This player has not moved since the dry run: it could not.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with the later kill.
 
 ## The promise
 
-T3: "Across any single fault, the worst session pauses for 2 s at most" (`docs/promises.md`). After a relay's death, players move after "120 ms of silence" (`docs/relays.md`).
+T3: "Across any single fault, the worst session pauses for 2 s at most" (`docs/concepts/promises.md`). After a relay's death, players move after "120 ms of silence" (`docs/operate/relays.md`).
 
 ## Cause
 

@@ -18,7 +18,7 @@ Three servers with 3,000 players could each receive 80% of their usual bytes. Th
 
 ## The promise
 
-"With 75% of what it needs, on some servers or all, no session pauses for over 2 s" and "With less than 75%, it stays safe, and recovers by itself within 5 s" (docs/promises.md, T6). "A slow system does less work, never more" (docs/overload.md).
+"With 75% of what it needs, on some servers or all, no session pauses for over 2 s" and "With less than 75%, it stays safe, and recovers by itself within 5 s" (docs/concepts/promises.md, T6). "A slow system does less work, never more" (docs/internals/overload.md).
 
 ## Cause
 
@@ -85,4 +85,4 @@ After a dip, 3,000 players of Skyreach on real servers had all of their inputs a
 
 The simulator's `play_recovers_from_a_deep_shortage_on_links_with_little_to_spare` passes with Skyreach. The same for `heavy`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail.
 
-[Its script](../../testing/reproductions/load/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.
+[Its script](../../testing/reproductions/collapse-outlives-cause.py) is expected to fail. It shows only in some runs.

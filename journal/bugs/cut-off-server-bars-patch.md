@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, and 0 of 1 with `--control`, where that server is d
 
 ## The promise
 
-"A server is down. The patch goes on without it" (docs/patching.md), and P1 as `patch-missed` judges it.
+"A server is down. The patch goes on without it" (docs/operate/patching.md), and P1 as `patch-missed` judges it.
 
 ## Cause
 
@@ -28,7 +28,7 @@ The dry run asks only the servers that lead shards by the coordinator's map. The
 
 ## Tests
 
-[Its script](../../testing/reproductions/record/cut-off-server-bars-patch.py), which needs network namespaces.
+[Its script](../../testing/reproductions/cut-off-server-bars-patch.py), which needs network namespaces.
 
 ## Cost
 

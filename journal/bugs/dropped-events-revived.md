@@ -8,4 +8,4 @@ A shard took its own export back if it had accepted a loss since, or if its coun
 
 With that, the same schedule and seed held every promise in one run of a dev build, and W2 in 89,161 checks.
 
-The test is `a_restore_revives_no_event_that_an_accepted_loss_has_dropped`, in `games/puck/bin/tests/world/unread_events.rs`. Between two clusters the fault remains, as [`older-events-restored`](older-events-restored.md).
+The test is `a_restore_revives_no_event_that_an_accepted_loss_has_dropped`, in `games/puck/bin/tests/world/unread_events.rs`. Between two clusters the same fault was [`older-events-restored`](older-events-restored.md).

@@ -27,7 +27,7 @@ The model now demands that a repeat's tick has shown the command. Five of its te
 ## The attack
 
 Nothing broke. For one trial, the model's backend also repeated commands that were applied, and kept the receipts that those got. Its check of ticks took in 1,000 earlier receipts in place of 64.
-No answer was false in 5,120 runs, half of them with only the latest receipt. One seed of the model's own tests then got `unknown`, once 4,096 commands had been carried, as [the guide allows](../../docs/api.md#commands).
+No answer was false in 5,120 runs, half of them with only the latest receipt. One seed of the model's own tests then got `unknown`, once 4,096 commands had been carried, as [the guide allows](../../docs/reference/api.md#commands).
 Dropped commands were not tried with real processes.
 
 ## Cost

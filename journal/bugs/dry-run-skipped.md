@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"the new build is tried on every online and saved player" and "The patch is refused if it fails on any" fact (docs/patching.md, W1).
+"the new build is tried on every online and saved player" and "The patch is refused if it fails on any" fact (docs/operate/patching.md, W1).
 
 ## Cause
 

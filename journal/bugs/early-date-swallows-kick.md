@@ -17,7 +17,7 @@ Each time, the player was confirmed 300 more ticks, until the script ended. With
 
 ## The promise
 
-"A kick ends the connection, and bars every token that has been issued for the player so far", and "Give every repeat of a kick or a release the same `Idempotency-Key`" (docs/api.md; A10).
+"A kick ends the connection, and bars every token that has been issued for the player so far", and "Give every repeat of a kick or a release the same `Idempotency-Key`" (docs/reference/api.md; A10).
 
 ## Cause
 

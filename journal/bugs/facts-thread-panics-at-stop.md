@@ -12,8 +12,8 @@ Runs that showed it: 2 of 3; control 0 of 2. Three servers did it in one recorde
 
 ## The promise
 
-- No server crashes or hangs unasked, and no bad packet trips an assertion (docs/lab.md, O25)
-- The last line of a server's log says why it ended or cannot start (docs/runbook.md)
+- No server crashes or hangs unasked, and no bad packet trips an assertion (docs/test/lab.md, O25)
+- The last line of a server's log says why it ended or cannot start (docs/recover/runbook.md)
 
 ## Cause
 
@@ -25,7 +25,7 @@ The two runtimes now last as long as the process, as the threads that wait on th
 
 ## Tests
 
-[Its script](../../testing/reproductions/links/facts-thread-panics-at-stop.py) must pass. Without the fix it fails only in some runs.
+[Its script](../../testing/reproductions/facts-thread-panics-at-stop.py) must pass. Without the fix it fails only in some runs.
 
 ## Cost
 

@@ -14,7 +14,7 @@ libfaketime cannot reach the worker's `CLOCK_BOOTTIME`. So the script leaves ser
 
 ## The promise
 
-A player "leads by at most 220 ms", and one wrong clock does not move the time (docs/world.md; W1, W1e). Only "most servers" being ahead is excused.
+A player "leads by at most 220 ms", and one wrong clock does not move the time (docs/build/world.md; W1, W1e). Only "most servers" being ahead is excused.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`. A recorded run with on
 
 ## The promise
 
-Late frames are told by their date: "go by each frame's `unix_ms`" (docs/api.md), which is "When it was taken" (`openapi.json`). A server whose clock is off "goes by the others'" (docs/going-back.md), though that page does not list the feed.
+Late frames are told by their date: "go by each frame's `unix_ms`" (docs/reference/api.md), which is "When it was taken" (`openapi.json`). A server whose clock is off "goes by the others'" (docs/internals/going-back.md), though that page does not list the feed.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with one view server.
 
 ## The promise
 
-- A figure that two sources have is shown once, from the later list (docs/figures.md)
+- A figure that two sources have is shown once, from the later list (docs/build/figures.md)
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. If the player logs in first, 0 of 1. On `9f52cbd2` 
 
 ## The promise
 
-"Send it a command that moves it out, and `surefoot release` it. That also frees those of `--quarantine`" (docs/patching.md).
+"Send it a command that moves it out, and `surefoot release` it. That also frees those of `--quarantine`" (docs/operate/patching.md).
 
 ## Cause
 

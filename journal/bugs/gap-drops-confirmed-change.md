@@ -14,7 +14,7 @@ Three servers show it too, if 1 and 2 confirm while 3 is cut off, and then 1 is 
 
 ## The promise
 
-If "the store comes back as an older copy", "the running servers write back the changes that it has lost, and log that" (docs/world.md).
+If "the store comes back as an older copy", "the running servers write back the changes that it has lost, and log that" (docs/build/world.md).
 
 ## Cause
 

@@ -13,7 +13,7 @@ Runs that showed it: 2 of 2, and 1 of 1 each with inputs of 32 bytes, and of 24 
 
 ## The promise
 
-"No other call blocks", and to leave takes "`surefoot_client_leave`, one more send, then `surefoot_client_free`" (docs/engines.md).
+"No other call blocks", and to leave takes "`surefoot_client_leave`, one more send, then `surefoot_client_free`" (docs/build/engines.md).
 
 ## Cause, as the code was
 

@@ -31,7 +31,7 @@ By reading, two ways are left. A newcomer may also lose its disk before the cut 
 
 ## Tests
 
-[The script](../../testing/reproductions/record/growth-outruns-witnesses.py) must pass, and fails without the fix. With `--control` it shows that newcomers count once they are known.
+[The script](../../testing/reproductions/growth-outruns-witnesses.py) must pass, and fails without the fix. With `--control` it shows that newcomers count once they are known.
 
 ## Cost
 

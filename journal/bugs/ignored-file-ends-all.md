@@ -12,8 +12,8 @@ Runs that showed it: 3 of 3. Control 0 of 3.
 
 ## The promise
 
-- A secrets file that does not parse is ignored, and feeds under a removed secret end (docs/operations.md)
-- The world closes for a few seconds, however many players are saved (docs/patching.md)
+- A secrets file that does not parse is ignored, and feeds under a removed secret end (docs/operate/operations.md)
+- The world closes for a few seconds, however many players are saved (docs/operate/patching.md)
 
 ## Cause
 
@@ -21,7 +21,7 @@ The new program reads every file afresh, and `Progress` (server/src/http/patch.r
 
 ## Elsewhere
 
-An unusable certificate that was "kept" (docs/operations.md), an edited configuration, or one that came by a pipe. A damaged staged release too, which `stage` calls staged without mending it (`Staging::add`).
+An unusable certificate that was "kept" (docs/operate/operations.md), an edited configuration, or one that came by a pipe. A damaged staged release too, which `stage` calls staged without mending it (`Staging::add`).
 
 ## Fix
 

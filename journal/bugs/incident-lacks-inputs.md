@@ -12,7 +12,7 @@ Runs that showed it: 4 of 4. With no silence, 0 of 3.
 
 ## The promise
 
-`docs/api.md`: "The list gives the cause, and the inputs that lead from the saved state and its pending commands to the failure." `docs/runbook.md` says to replay the failure from those.
+`docs/reference/api.md`: "The list gives the cause, and the inputs that lead from the saved state and its pending commands to the failure." `docs/recover/runbook.md` says to replay the failure from those.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. With the same crash on the step's own thread, 0 of 
 
 ## The promise
 
-S12: "If the code loops, hangs or crashes, one server at most is lost for that player." `docs/engines.md`: "A crash or an endless loop in `step` ends one server, and quarantines that player." Callbacks must be pure, but neither that page nor `surefoot.h` forbids threads.
+S12: "If the code loops, hangs or crashes, one server at most is lost for that player." `docs/build/engines.md`: "A crash or an endless loop in `step` ends one server, and quarantines that player." Callbacks must be pure, but neither that page nor `surefoot.h` forbids threads.
 
 ## Cause
 

@@ -46,7 +46,7 @@ A third reader attacked those processes on real servers. They inherit no socket,
 **A sound command got 400 if its process was stopped from outside,** as systemd does to all of a server's at a restart. A backend takes that for final, even of a repeat whose first copy was applied.
 That now gives 503, as does a process that ends before it reaches the game's code: `only_the_games_own_code_gets_a_command_refused`.
 
-**A fourth reader found another 400 for a command that had been taken.** Once its player was reported, a repeat was refused before anybody looked at its key, though [a known key gives its receipt](../../docs/api.md#commands).
+**A fourth reader found another 400 for a command that had been taken.** Once its player was reported, a repeat was refused before anybody looked at its key, though [a known key gives its receipt](../../docs/reference/api.md#commands).
 Before it refuses a command's JSON, a server now asks the owner for that key: `a_repeat_gets_its_receipt_though_its_players_json_is_no_longer_read`.
 So such a refusal costs a read, and is a 503 while that player cannot be read.
 
@@ -60,5 +60,5 @@ A new key, an empty one and a deletion's got 400, and made no player.
 ## What is left
 
 The first command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Such commands for several players, which reach several servers before the first report does, end each of those servers once.
-That is within [S12](../../docs/promises.md), as it is for steps that crash at once: one server for each player, and no shard waits for an operator.
+That is within [S12](../../docs/concepts/promises.md), as it is for steps that crash at once: one server for each player, and no shard waits for an operator.
 `commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_move` sends one to every server.

@@ -42,7 +42,7 @@ So there are only four places for such a player, and none is a cure for a part e
 | --- | --- |
 | The shard's replicas | It is there, and on their disks within 50 ms. It is as safe as a player who plays on, and is lost only by an operator's `accept-loss` |
 | Other servers | That is one more follower by another name. One more lost disk shows the same bug |
-| etcd | It is [promised to stay well under a megabyte](../../docs/etcd.md), and every server holds a copy. That is under 4 KB for each of 256 shards, so a few players of each. Its history would also keep the states of [deleted players](../../docs/api.md#deleting-a-player) |
+| etcd | It is [promised to stay well under a megabyte](../../docs/operate/etcd.md), and every server holds a copy. That is under 4 KB for each of 256 shards, so a few players of each. Its history would also keep the states of [deleted players](../../docs/reference/api.md#deleting-a-player) |
 | Its client | It has gone, and the next may be a new one. Nor could the cluster tell its latest state from an earlier one that it chose to return |
 
 ## The attack
@@ -52,14 +52,14 @@ The node's `players_whom_nobody_can_replay_are_not_counted_as_online_for_ever` f
 
 **The page said "Mended",** though for a store that is away only the meaning of `online` had changed. That half is [a known issue again](#what-is-left).
 
-`restore --while-online` spares those whose clients are connected, as it did, and not all who are now called `online`. [The guide](../../docs/backup.md) says so.
+`restore --while-online` spares those whose clients are connected, as it did, and not all who are now called `online`. [The guide](../../docs/operate/backup.md) says so.
 After a failover, `/v1/online` also counts those who are in memory only for a command, until they are written. That can only delay a restore.
 
 `wipe` 11436, with half of the goodbyes left unsent, kept every promise with real processes.
 The node's test cluster ran 3,000 random histories of logins, goodbyes, commands, kicks, deletions, bursts of reads, a failover, and a store that refused writes or held its answers. Each ended in the loss of every replica.
 Nothing panicked, and all 167 players whom a read had called offline kept their states and commands. By reading: a drain, the views, the feed and the status do not go by `online`.
 
-By a second reading, a leader has tried every replay before it serves, so `/v1/online` leaves out nobody who can play. But its 0 no longer says that the store has everybody, which [the guide](../../docs/api.md) now tells. An orderly stop still counts such a player.
+By a second reading, a leader has tried every replay before it serves, so `/v1/online` leaves out nobody who can play. But its 0 no longer says that the store has everybody, which [the guide](../../docs/reference/api.md) now tells. An orderly stop still counts such a player.
 
 ## Is a fix left?
 

@@ -17,7 +17,7 @@ With `--control` no clock is stepped, and every token is barred.
 
 ## The promise
 
-"A kick ends the connection, and bars every token that has been issued for the player so far" (docs/api.md; A10).
+"A kick ends the connection, and bars every token that has been issued for the player so far" (docs/reference/api.md; A10).
 
 ## Cause
 

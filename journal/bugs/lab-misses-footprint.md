@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"The test in step 3 and the lab fail if a step writes anywhere else" (docs/tutorial.md), and "so does the lab, at every step" (`Game::footprint`).
+"The test in step 3 and the lab fail if a step writes anywhere else" (docs/start/tutorial.md), and "so does the lab, at every step" (`Game::footprint`).
 
 ## Cause
 

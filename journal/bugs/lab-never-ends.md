@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"It exits with 0 if the run passed, 1 if it failed" (docs/lab.md). "A session that does not come back within 15 s of its login counts in `sessions_unanswered` and fails the run" (docs/verdicts.md).
+"It exits with 0 if the run passed, 1 if it failed" (docs/test/lab.md). "A session that does not come back within 15 s of its login counts in `sessions_unanswered` and fails the run" (docs/test/verdicts.md).
 
 ## Cause
 

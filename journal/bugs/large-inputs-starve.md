@@ -12,7 +12,7 @@ A packet holds ten such inputs, and the client counted all that waited as sent. 
 
 ## Fix
 
-`write_inputs` returns how many it packed. `Repeats` remembers that, and moves on by half a packet at a time. [The protocol](../../docs/protocol.md) tells other clients to do likewise.
+`write_inputs` returns how many it packed. `Repeats` remembers that, and moves on by half a packet at a time. [The protocol](../../docs/protocol/protocol.md) tells other clients to do likewise.
 
 ## Tests
 

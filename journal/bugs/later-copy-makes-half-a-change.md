@@ -24,4 +24,4 @@ No log is joined with another by name. The copy that returns is of an earlier te
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/later-copy-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.
+[The tester's script](../../testing/reproductions/later-copy-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

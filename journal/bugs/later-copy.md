@@ -32,7 +32,7 @@ The guide, `status` and `accept-store-loss` now say to overwrite neither copy.
 - `crates/store/tests/stores/operator.rs` merges into each kind of store from the other, and compares the result with `MemoryStore::merge`.
 - The simulator's operator now merges after half of the rollbacks, and no era then excuses a loss. `--story beyond --store rollbacks --offline-players 100` passed seeds 0 to 2999.
 
-The three runs on PostgreSQL above followed [the guide](../../docs/recovery.md#merge-two-copies), and lost nobody.
+The three runs on PostgreSQL above followed [the guide](../../docs/recover/recovery.md#merge-two-copies), and lost nobody.
 
 ## Cost
 

@@ -6,13 +6,13 @@ A tester, a model, found it with real processes. It takes an operator's slip: th
 
 ## How it showed
 
-`load scenarios/kill.toml --struck kill=2` ran against a cluster in which nothing was killed. It printed "ok T3 worst pause across `kill`", with no note, and passed. It does the same without `--struck`. docs/fleet.md does say that the faults are yours to carry out. But the lab reads the cluster's status four times a second, so it knows that no server went away, and `trial` fails a fault that "never struck". The named server's players are also excused from T1 for 3 s.
+`load scenarios/kill.toml --struck kill=2` ran against a cluster in which nothing was killed. It printed "ok T3 worst pause across `kill`", with no note, and passed. It does the same without `--struck`. docs/test/fleet.md does say that the faults are yours to carry out. But the lab reads the cluster's status four times a second, so it knows that no server went away, and `trial` fails a fault that "never struck". The named server's players are also excused from T1 for 3 s.
 
 Runs that showed it: 3 of 3, and 0 of 2 with `--control`.
 
 ## The promise
 
-"`verdicts` lists those that the run tested" (docs/verdicts.md).
+"`verdicts` lists those that the run tested" (docs/test/verdicts.md).
 
 ## Cause
 

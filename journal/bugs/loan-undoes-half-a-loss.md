@@ -11,4 +11,4 @@ On crowded cores, the tester's script found all of the change back in two runs o
 We thawed it after 0, 50 and 300 ms instead, and looked whether the other facts had been renewed. In eight runs, the change came back twice, and neither time had anything been renewed. In the other six all was renewed, and the change stayed away.
 So the server had repaired the store first, and there was no loss left to accept. A confirmed change that survives is the right outcome.
 
-[The script](../../testing/reproductions/facts/loan-undoes-half-a-loss.py) now thaws the server when the acceptance has been answered, as the renewal begins. It must pass.
+[The script](../../testing/reproductions/loan-undoes-half-a-loss.py) now thaws the server when the acceptance has been answered, as the renewal begins. It must pass.

@@ -12,7 +12,7 @@ Runs that showed it: 4 of 4, the first with SIGTERM for the drain, and 0 of 2. T
 
 ## The promise
 
-"Each frame is whole" but for its `missing_shards` (`docs/api.md`).
+"Each frame is whole" but for its `missing_shards` (`docs/reference/api.md`).
 
 ## Cause
 

@@ -42,7 +42,7 @@ A second reader found that this cut every link if all were that bad: [`all-links
 Each of those four rules has a test that fails without it: one in `loss.rs`, and the last three of `lossy_links.rs`.
 
 Seed 2579 of `--faults lossy --story within` tripped the simulator's limit on flapping, but not for the loss. A cheat's shard moved whenever its one neighbour fell silent, every 2 s from before the fault.
-[The damping](../../docs/overload.md#a-worker-that-fails-alone) allows the first few such moves on purpose, and the referee counted them all against one fault. [It now follows the damping](../decisions/flap-damping.md#the-referee).
+[The damping](../../docs/internals/overload.md#a-worker-that-fails-alone) allows the first few such moves on purpose, and the referee counted them all against one fault. [It now follows the damping](../decisions/flap-damping.md#the-referee).
 
 ## Cost
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"Mirror your state and your input as structs" and "A failed call throws a `SurefootException`" (docs/unity-and-bevy.md). The type's comment asks for "a sequential struct of numbers", and says "A wrong size throws".
+"Mirror your state and your input as structs" and "A failed call throws a `SurefootException`" (docs/build/unity-and-bevy.md). The type's comment asks for "a sequential struct of numbers", and says "A wrong size throws".
 
 ## Cause
 

@@ -13,7 +13,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, where the offsets are 
 
 ## The promise
 
-A player's time jumps only if "an outage has cost it ticks", and that "is a correction if anything depends on the time" (docs/world.md; S9).
+A player's time jumps only if "an outage has cost it ticks", and that "is a correction if anything depends on the time" (docs/build/world.md; S9).
 
 ## Cause
 

@@ -24,7 +24,7 @@ Without the header, those three differ. It replaces the test of one case, which 
 ## Cost
 
 If GCC compiles every file that includes the header with `-flto`, a program that calls one of the three no longer links, and the linker reports a multiple definition. One such file with `-fno-lto` mends that.
-A DLL that exports everything now exports the three too. They do not set `errno`. A DLL in which no file includes the header is not reached, and [the guide](../../docs/floats.md) says so.
+A DLL that exports everything now exports the three too. They do not set `errno`. A DLL in which no file includes the header is not reached, and [the guide](../../docs/build/floats.md) says so.
 
 ## The attack
 

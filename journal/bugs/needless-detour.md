@@ -1,6 +1,6 @@
 # `needless-detour`: a login that waited for room was carried
 
-Mended. A player whose login had waited could be [carried](../../docs/carrying.md) for its first quarter of a second, and so notice the crash of one more server.
+Mended. A player whose login had waited could be [carried](../../docs/internals/carrying.md) for its first quarter of a second, and so notice the crash of one more server.
 
 ## How it showed
 

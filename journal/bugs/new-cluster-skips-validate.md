@@ -16,7 +16,7 @@ A backup has a player at 500. The player goes back to 0, and a patch then allows
 
 ## The promise
 
-`restore` refuses if "The game cannot migrate some players' states, or does not allow them" (docs/backup.md). "Nobody plays from a state that the new `validate` forbids" (CHANGELOG.md).
+`restore` refuses if "The game cannot migrate some players' states, or does not allow them" (docs/operate/backup.md). "Nobody plays from a state that the new `validate` forbids" (CHANGELOG.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, in which server 7 keep
 
 ## The promise
 
-An old store is noticed (docs/world.md; W1l, W1m), and "You can add zones to a running cluster by a rolling restart" (docs/zones.md; Z6).
+An old store is noticed (docs/build/world.md; W1l, W1m), and "You can add zones to a running cluster by a rolling restart" (docs/operate/zones.md; Z6).
 
 ## Cause
 
@@ -35,4 +35,4 @@ There is no quorum of witnesses any more. Shard 0 logs each confirmed change, an
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/new-zone-outruns-witnesses.py) must pass, and so must the simulator's story `facts`, which found this bug too.
+[The tester's script](../../testing/reproductions/new-zone-outruns-witnesses.py) must pass, and so must the simulator's story `facts`, which found this bug too.

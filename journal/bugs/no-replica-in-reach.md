@@ -52,7 +52,7 @@ Replays of all that the player had heard, but for states, and forged Resets cost
 If the first Join to the server within reach was lost, or its answer, the login went round the replicas again: 2.3 s in the node's test cluster, and 2.4 s in the schedule `no-replica-in-reach` of [the check of the promises](../../reports/promises/05-a1cacbb.md).
 A login cannot begin much sooner, since it replaces the connection, and every slow failover would end in a storm of them.
 
-But a Join with the connection's own attempt replaces nothing, and its Welcome already gives the carrier the key. So after 500 ms the client [sends those](../../docs/protocol.md#by-way-of-another-server), only to the servers that it is not probing. No server has changed, and no byte of the protocol.
+But a Join with the connection's own attempt replaces nothing, and its Welcome already gives the carrier the key. So after 500 ms the client [sends those](../../docs/protocol/protocol.md#by-way-of-another-server), only to the servers that it is not probing. No server has changed, and no byte of the protocol.
 
 In the node's `strangers`, `no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long` failed before. Others show a pause of under 1 s with no login, and that a replaced client cannot come back in this way.
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 in the control.
 
 ## The promise
 
-"Bind `0.0.0.0` or `[::]`, and advertise the public address. ... That holds for a floating IP, and for a cloud's one-to-one NAT, where the advertised address is not the host's own" (`docs/networks.md`).
+"Bind `0.0.0.0` or `[::]`, and advertise the public address. ... That holds for a floating IP, and for a cloud's one-to-one NAT, where the advertised address is not the host's own" (`docs/operate/networks.md`).
 
 ## Cause, as the code was
 

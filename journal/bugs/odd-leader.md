@@ -26,7 +26,7 @@ Every upgrade needs one more setting, even if only the engine has changed. A ser
 
 ## What is left
 
-An operator who admits a build with other rules still gets its states, and the guide says so. The system's own libraries are not hashed, which is one more reason to keep to [portable floating point](../../docs/floats.md).
+An operator who admits a build with other rules still gets its states, and the guide says so. The system's own libraries are not hashed, which is one more reason to keep to [portable floating point](../../docs/build/floats.md).
 
 ## The attack
 

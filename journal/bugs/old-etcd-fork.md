@@ -16,7 +16,7 @@ The refusals of [`old-etcd`](old-etcd.md) keep a restarted server out. Besides:
 
 - `Log::catch_up` gives up if the path no longer names its file, or the file has shrunk.
 - A running server that has given its coordinator up looks through a new connection each second. If that holds this cluster and lacks a write, twice in a row, it leaves an objection there. So even a new server, or one that was cut off, is refused while the store is away.
-- The error says to restart no server alone, and names [the guide](../../docs/going-back.md).
+- The error says to restart no server alone, and names [the guide](../../docs/internals/going-back.md).
 
 ## Tests
 

@@ -22,7 +22,7 @@ A server refuses to start, before it registers or any worker touches a replica, 
 - **The player store,** if a shard has written there in a later era or epoch (`server/src/founding.rs`). A server that starts while the store is away asks it later, and objects then.
 - **Another server's objection** (`coordinator/src/history.rs`). A server that finds a write missing leaves one in that coordinator. Servers that had started on it seal their disks and end.
 
-The message names the two ways back, which [the guide](../../docs/going-back.md) describes. An objection belongs to its server, which takes it back when it next finds nothing missing.
+The message names the two ways back, which [the guide](../../docs/internals/going-back.md) describes. An objection belongs to its server, which takes it back when it next finds nothing missing.
 Otherwise one server that had run on a copy could bar the latest data for good.
 
 A worker numbers its datagrams from a random point among 2^47, so an incarnation that is given twice has other nonces.

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 in the control.
 
 ## The promise
 
-docs/patching.md admits this, but a patch that names no world should not change it.
+docs/operate/patching.md admits this, but a patch that names no world should not change it.
 
 ## Cause
 

@@ -7,7 +7,7 @@ It costs only service, and is what [`uncarried-minority`](uncarried-minority.md)
 
 ## How it showed
 
-In the node's test cluster, a client that takes no part in [carrying](../../docs/carrying.md) paused for 2.7 s when it could reach only the one server of four that was no replica.
+In the node's test cluster, a client that takes no part in [carrying](../../docs/internals/carrying.md) paused for 2.7 s when it could reach only the one server of four that was no replica.
 With a follower within reach and a round trip of 300 ms, it paused for 2.1 s. With 200 ms it keeps T3.
 
 It breaks T5 too. In `lasting` 14012 of [the check of the promises](../../reports/promises/06-eaa9f39.md), one server of five was cut off from the check's clients, and 29 of 1,438 logins took over 2 s, and up to 3.5 s (4.1 s with the recorder's own pauses). Those clients never ask for a carrier, and try endpoints at random.

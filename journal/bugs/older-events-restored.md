@@ -1,23 +1,43 @@
-# `older-events-restored`: another cluster's backup can give an event after later ones
+# `older-events-restored`: another cluster's backup gave an event after later ones
 
-Open. It breaks W2's order, and loses nothing.
+Mended. It broke W2's order, and lost nothing.
 
-## How it shows
+## How it showed
 
 1. A backup holds unread events.
 2. The cluster ends, and a new one adopts its store without the disks. The backend is told of the gap.
 3. The players play, and the backend reads their new events.
-4. The backup is restored. Its events now come for the first time.
+4. The backup is restored. Its events now came for the first time.
 
-By the code, the same follows if the old cluster dropped the events after the backup, by a loss or a full shard, and gave later ones. That has not been run.
+It was found while [`dropped-events-revived`](dropped-events-revived.md) was mended. A shard took all of another cluster's events, whatever it had given itself.
 
-It was found while [`dropped-events-revived`](dropped-events-revived.md) was mended. The test is `a_restore_revives_no_event_that_an_adoption_has_dropped`, in `games/puck/bin/tests/world/unread_events.rs`.
+## The mend
 
-## The cause
+A leader now judges the backup's events in the step that logs them, so no read can come in between. No entry or snapshot has a new field.
 
-A shard keeps no record of the last tick that it has given for each player, and a new cluster knows nothing of what the old one gave. It takes all of another cluster's events, which is right when it is new and the old one dropped none.
+| The shard | Takes |
+| --- | --- |
+| Has had no event, as in a new cluster | All |
+| Has every event that it has had, still unread | All but those of which it holds a later one of the same player. Those count as `dropped` |
+| Has had one acknowledged or dropped, or was salvaged | None, since that one may have been any player's. The restore's `follows_loss` is the gap |
 
-## Cures that are not built
+`restore` says how many were left out. The file still holds them, and a `PUT` without `cursor` gives them whatever their order.
 
-- A shard that has had any event could refuse another cluster's. That covers the four steps above. But one early login, or a restore of the wrong file, would then cost a shard all the backup's events.
-- `restore` could take the backend's last cursor of the old cluster, and leave out what that has passed. Only the backend knows what it has read, so the second case needs this.
+| Option | Why not |
+| --- | --- |
+| A shard that has had any event refuses all | One early login would cost a shard all the backup's events, though no backend had read anything |
+| Leave out only the players who have played in this cluster | The restore replaces their rows, so its repeat could no longer tell |
+| `restore` takes the backend's last cursor of the old cluster | It is the only cure for the case below, but it is an option, and not safe by default |
+
+The first version went by the count of acknowledged events, which starts again whenever a shard takes a batch. Seed 16 of the story `beyond` took one batch without a check, and then gave the next out of order. The new count now begins one higher if any event had been acknowledged.
+
+## What it costs, and what is left
+
+If players have played in the new cluster and the backend has acknowledged their events, a later restore gives none of the backup's in those shards. So restore before anybody plays.
+
+By the code, the order still breaks if the **old** cluster dropped the events after the backup, and then gave later ones. The new cluster knows nothing of that, and only the backend does. That has not been run.
+
+## Tests
+
+`a_restore_revives_no_event_that_an_adoption_has_dropped`, in `games/puck/bin/tests/world/unread_events.rs`, was expected to fail until now.
+Half of the simulator's backups now have an old event of every real player. Without the mend, 3 of 60 seeds of Puck's story `beyond` break W2.

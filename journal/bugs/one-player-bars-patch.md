@@ -14,7 +14,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`. For Ctrl-C, 2 of 2 and
 
 ## The promise
 
-"The world closes for a few seconds", and "The dry run lists players" (docs/patching.md). "Every command takes signals in the same way, from its start", and SIGINT stops `up` (docs/operations.md).
+"The world closes for a few seconds", and "The dry run lists players" (docs/operate/patching.md). "Every command takes signals in the same way, from its start", and SIGINT stops `up` (docs/operate/operations.md).
 
 ## Cause
 

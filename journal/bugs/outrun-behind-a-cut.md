@@ -17,7 +17,7 @@ So they dropped its probes as replays, and it was not [invited](../decisions/car
 
 ## Fix
 
-The servers see the same packets as when a player has really moved and someone replays them from elsewhere. Only the client knows where it has heard states, so it [asks for that address](../../docs/protocol.md#asking-for-an-address), in a sealed field.
+The servers see the same packets as when a player has really moved and someone replays them from elsewhere. Only the client knows where it has heard states, so it [asks for that address](../../docs/protocol/protocol.md#asking-for-an-address), in a sealed field.
 A follower keeps a number and a timer for the address that is asked for, and for its host, so no number of the stranger's addresses can crowd it out. The client prefers that invitation, and the leader takes the answer whatever else it is watching.
 
 | First attempt | What happened |

@@ -10,7 +10,7 @@ The player lost its replies for 1.15 s, once. It then got no state for the rest 
 
 ## Cause
 
-A silent client logs in again after a second, and the stranger outran that login. So the new connection was at the stranger's address, and the client [asked for](../../docs/protocol.md#asking-for-an-address) that very address.
+A silent client logs in again after a second, and the stranger outran that login. So the new connection was at the stranger's address, and the client [asked for](../../docs/protocol/protocol.md#asking-for-an-address) that very address.
 It could ask for no other, since an address's tag was keyed by the connection.
 
 ## Fix

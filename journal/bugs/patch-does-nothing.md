@@ -6,13 +6,13 @@ A tester, a model, found it with real processes. It takes plain use.
 
 ## How it showed
 
-Build B replaces A on every server by `admit_build`, as docs/operations.md describes. To go back, the operator runs A's `patch`. It prints "The cluster runs this build already", and exits with 0. Every server goes on running B.
+Build B replaces A on every server by `admit_build`, as docs/operate/operations.md describes. To go back, the operator runs A's `patch`. It prints "The cluster runs this build already", and exits with 0. Every server goes on running B.
 
 Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-A patch moves the cluster to the build that it is run from, and to go back, "If you did not raise `VERSION`, the old build will do as it is" (docs/patching.md).
+A patch moves the cluster to the build that it is run from, and to go back, "If you did not raise `VERSION`, the old build will do as it is" (docs/operate/patching.md).
 
 ## Cause
 

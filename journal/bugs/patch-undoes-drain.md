@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. Control 0 of 3.
 
 ## The promise
 
-- `drain` exits with 0 only once the server holds no shard, fails if nobody takes its place in 5 s or any shard is unserved, and the server takes none until it restarts (docs/restarting.md, O9)
+- `drain` exits with 0 only once the server holds no shard, fails if nobody takes its place in 5 s or any shard is unserved, and the server takes none until it restarts (docs/operate/restarting.md, O9)
 - A pod does not start without its zone, and a patch restarts no pod and no systemd service (deploy/README.md)
 
 ## Cause

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. Without the patch, 0 of 2.
 
 ## The promise
 
-A drained server takes no shard until it restarts (docs/restarting.md, O9), and stays drained through a patch (docs/patching.md).
+A drained server takes no shard until it restarts (docs/operate/restarting.md, O9), and stays drained through a patch (docs/operate/patching.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 Mended. Every patch was refused if a server had the setting `cores`.
 
-A tester, a model, found it with real processes. It takes no fault, only the pinning that docs/runbook-load.md advises.
+A tester, a model, found it with real processes. It takes no fault, only the pinning that docs/recover/runbook.md advises.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. Without `cores`, 0 of 2. With `cores`, the patch su
 
 ## The promise
 
-A staged, sound release can be patched in (docs/patching.md, P11), and `cores` is a documented setting.
+A staged, sound release can be patched in (docs/operate/patching.md, P11), and `cores` is a documented setting.
 
 ## Cause
 

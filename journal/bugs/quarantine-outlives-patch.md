@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2.
 
 ## The promise
 
-Going back before the new build has been open "loses nothing" (`docs/patching.md`).
+Going back before the new build has been open "loses nothing" (`docs/operate/patching.md`).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`, in which the second se
 
 ## The promise
 
-"Makes up to 4,096 changes, all or none", and "A change that got 503 may still take effect, but not after a later one" (docs/world.md; W1g, W1h).
+"Makes up to 4,096 changes, all or none", and "A change that got 503 may still take effect, but not after a later one" (docs/build/world.md; W1g, W1h).
 
 ## Cause
 
@@ -37,4 +37,4 @@ No log is joined with another by name. The rival change is of a later term, so t
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/reader-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.
+[The tester's script](../../testing/reproductions/reader-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

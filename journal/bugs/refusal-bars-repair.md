@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`, in which the refused p
 
 ## The promise
 
-"Servers write back those that they have", and "wait until every running server reaches the store" (docs/world.md; W1k).
+"Servers write back those that they have", and "wait until every running server reaches the store" (docs/build/world.md; W1k).
 
 ## Cause
 

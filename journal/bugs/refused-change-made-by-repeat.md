@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, where the first answer
 
 ## The promise
 
-"For an hour, the same request with the same key gets the first answer, and changes nothing" (docs/world.md, and `openapi.json`). The warning of that page about `if_revision` 0 speaks of a request that timed out, and names no key.
+"For an hour, the same request with the same key gets the first answer, and changes nothing" (docs/build/world.md, and `openapi.json`). The warning of that page about `if_revision` 0 speaks of a request that timed out, and names no key.
 
 ## Cause
 

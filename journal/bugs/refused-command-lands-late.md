@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, and 0 of 1 with `--control`, which sends no first c
 
 ## The promise
 
-"Every request is safe to repeat" and "A 4xx will fail again" (docs/api.md; A1a, A3). Only "after a 503, a time-out or a lost connection" may a request have taken effect or not, and the repeat is what settles that.
+"Every request is safe to repeat" and "A 4xx will fail again" (docs/reference/api.md; A1a, A3). Only "after a 503, a time-out or a lost connection" may a request have taken effect or not, and the repeat is what settles that.
 
 ## Cause
 

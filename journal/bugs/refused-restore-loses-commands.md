@@ -10,7 +10,7 @@ A player is in quarantine at a backup, is released, and is sent a command. A bad
 
 ## The promise
 
-docs/backup.md: "The command makes these checks before it changes anything". `/v1/try-players`: "It changes nothing." The loss is reported to a backend that asks, so S10 holds.
+docs/operate/backup.md: "The command makes these checks before it changes anything". `/v1/try-players`: "It changes nothing." The loss is reported to a backend that asks, so S10 holds.
 
 ## Cause
 

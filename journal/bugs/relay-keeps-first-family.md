@@ -12,7 +12,7 @@ Runs that showed it: 4 of 4, and 0 of 3 in the control.
 
 ## The promise
 
-Relays "reach the servers at `players.advertise`" (`docs/networks.md`). `--servers` has "the players' ports of a few servers", and "the rest of the cluster is learned" (`docs/relays.md`).
+Relays "reach the servers at `players.advertise`" (`docs/operate/networks.md`). `--servers` has "the players' ports of a few servers", and "the rest of the cluster is learned" (`docs/operate/relays.md`).
 
 ## Cause, as the code was
 

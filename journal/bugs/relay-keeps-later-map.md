@@ -25,7 +25,7 @@ Two other cures were not built:
 
 [`view-keeps-later-patch`](view-keeps-later-patch.md). The client's login had the same mistake, and has `ROUTE_LIFE`.
 
-If etcd alone goes back, some servers may answer throughout, so [the procedure](../../docs/recovery.md) still restarts the relays. The same would be needed if a copy of the site were started before the original had stopped.
+If etcd alone goes back, some servers may answer throughout, so [the procedure](../../docs/recover/recovery.md) still restarts the relays. The same would be needed if a copy of the site were started before the original had stopped.
 
 ## Tests
 

@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, with etcd killed in one and cut off in the other, a
 
 ## The promise
 
-"Each frame is whole" but for its `missing_shards` (docs/api.md).
+"Each frame is whole" but for its `missing_shards` (docs/reference/api.md).
 
 ## Cause
 

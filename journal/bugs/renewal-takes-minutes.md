@@ -27,4 +27,4 @@ To answer reads during the renewal was rejected. They would give revisions that 
 
 ## Test
 
-[Its script](../../testing/reproductions/facts/renewal-takes-minutes.py) is expected to fail. It shows only in some runs.
+[Its script](../../testing/reproductions/renewal-takes-minutes.py) is expected to fail. It shows only in some runs.

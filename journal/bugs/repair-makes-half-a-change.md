@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, which restarts that se
 
 ## The promise
 
-"Up to 4,096 changes, all or none", and of a late request: "To rule that out, give `if_revision`" (docs/world.md; W1g, W1h).
+"Up to 4,096 changes, all or none", and of a late request: "To rule that out, give `if_revision`" (docs/build/world.md; W1g, W1h).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 2 if the file is left alone.
 
 ## The promise
 
-"After a crash or a loop, the view server starts afresh by itself" (`docs/views.md`).
+"After a crash or a loop, the view server starts afresh by itself" (`docs/build/views.md`).
 
 ## Cause
 

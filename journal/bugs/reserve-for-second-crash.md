@@ -10,7 +10,7 @@ Three servers had 1,200 players. After one was killed, all 400 newcomers were re
 
 ## The promise
 
-T5: "While there is room, 99% of logins get a state within 2 s" (docs/promises.md).
+T5: "While there is room, 99% of logins get a state within 2 s" (docs/concepts/promises.md).
 
 ## Cause
 
@@ -40,7 +40,7 @@ In `crates/node/tests/behaviour/reserve.rs`. Each failed before the fix:
 - `a_fleet_that_stays_smaller_keeps_room_for_a_crash_again_if_it_could_outlast_one`
 - `servers_that_cannot_claim_a_shard_are_not_counted_as_heirs`
 
-The tester's script was right in three runs of three. [The scenarios](../../reports/every-scenario.md#since-then) that showed it have not passed since.
+The tester's script was right in three runs of three. [The scenarios](../../reports/every-scenario.md#since-then) that showed it have since passed only at a light load.
 
 ## Cost
 

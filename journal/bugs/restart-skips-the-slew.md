@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, which has the step and
 
 ## The promise
 
-"Tokens, kicks, eras, facts and the world's time go by one date" (docs/going-back.md; W1, W1e). Only a player's *older* tokens are refused (docs/api.md; A5).
+"Tokens, kicks, eras, facts and the world's time go by one date" (docs/internals/going-back.md; W1, W1e). Only a player's *older* tokens are refused (docs/reference/api.md; A5).
 
 ## Cause
 

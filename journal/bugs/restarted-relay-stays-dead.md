@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 without the restart.
 
 ## The promise
 
-R1: when a relay dies, its players "move to the first through which their server answers. There is no new login". When one restarts, "it has no state worth keeping" (`docs/relays.md`). T3 allows a pause of 2 s.
+R1: when a relay dies, its players "move to the first through which their server answers. There is no new login". When one restarts, "it has no state worth keeping" (`docs/operate/relays.md`). T3 allows a pause of 2 s.
 
 ## Cause
 

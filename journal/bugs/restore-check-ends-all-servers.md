@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, whose backup has one s
 
 ## The promise
 
-"The command makes these checks before it changes anything, and so before it logs anybody out", and if "the game cannot migrate some players' states ... It names each" (docs/backup.md). "A crash there ends one server" (journal/bugs/restore-skips-dry-run.md). S12 holds by its letter: each state ends one server.
+"The command makes these checks before it changes anything, and so before it logs anybody out", and if "the game cannot migrate some players' states ... It names each" (docs/operate/backup.md). "A crash there ends one server" (journal/bugs/restore-skips-dry-run.md). S12 holds by its letter: each state ends one server.
 
 ## Cause
 

@@ -12,7 +12,7 @@ If a patch had quarantined the players' present states, all four servers restart
 
 ## The promise
 
-S12: a crash in the game's code costs at most one server for that player. And docs/backup.md: `--quarantine` "restores them in quarantine".
+S12: a crash in the game's code costs at most one server for that player. And docs/operate/backup.md: `--quarantine` "restores them in quarantine".
 
 ## Cause
 

@@ -10,7 +10,7 @@ Eight offline players have a gift pending at a backup, which is applied before t
 
 ## The promise
 
-docs/backup.md: a backup that the game cannot migrate is refused before anything changes. The check goes one request at a time, "so that states which crash the migration do not end all servers at once". Each player costs only one server, so S12 holds.
+docs/operate/backup.md: a backup that the game cannot migrate is refused before anything changes. The check goes one request at a time, "so that states which crash the migration do not end all servers at once". Each player costs only one server, so S12 holds.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, which restores into th
 
 ## The promise
 
-"Each such player is then quarantined with its old state intact ... A read of it or a new command gets 409, but exports and backups have it", and only "a loop or a crash that the dry run did not meet" ends a server (docs/patching.md). S12 holds by its letter: each player ends one server of the new cluster.
+"Each such player is then quarantined with its old state intact ... A read of it or a new command gets 409, but exports and backups have it", and only "a loop or a crash that the dry run did not meet" ends a server (docs/operate/patching.md). S12 holds by its letter: each player ends one server of the new cluster.
 
 ## Cause
 

@@ -29,7 +29,7 @@ A reboot looks like a start on a copy of the machine, so it counts as a move: tw
 Even one planned reboot counts, for each shard until its leader next changes. So of five servers, two that are absent can then need the flag.
 So does the first start after an older build, and every start where `/proc` does not give the boot's ID. `member/ID` has the new field `holds`.
 
-A snapshot of a running machine's memory keeps the boot's ID. [The guide](../../docs/going-back.md#a-machine-is-suspended-or-paused) forbids resuming one, since it repeats nonces too.
+A snapshot of a running machine's memory keeps the boot's ID. [The guide](../../docs/internals/going-back.md#a-machine-is-suspended-or-paused) forbids resuming one, since it repeats nonces too.
 
 ## The attack
 

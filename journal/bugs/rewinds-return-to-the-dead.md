@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3. None with `--control`, in which no rewind gets 503,
 
 ## The promise
 
-W3, and docs/rewind.md: `ViewClient::rewind` "sends a batch to whichever view server answers". When one dies, "shots cannot be judged for about a second". Here that recurs for as long as it is dead. Z1, if the dead ones are a zone's.
+W3, and docs/build/rewind.md: `ViewClient::rewind` "sends a batch to whichever view server answers". When one dies, "shots cannot be judged for about a second". Here that recurs for as long as it is dead. Z1, if the dead ones are a zone's.
 
 ## Cause
 

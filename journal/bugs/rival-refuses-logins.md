@@ -10,7 +10,7 @@ Three servers each shared a core with one busy loop, and 1,500 players came. Onl
 
 ## The promise
 
-T5: "While there is room, 99% of logins get a state within 2 s" (docs/promises.md).
+T5: "While there is room, 99% of logins get a state within 2 s" (docs/concepts/promises.md).
 
 ## Cause
 
@@ -57,4 +57,4 @@ The thread for batches yields to the worker, so some of the wait that it causes 
 
 `a_flood_shares_few_answers_and_none_is_older_than_its_request`, in `paced.rs`, and `the_workers_of_a_server_that_returns_each_keep_only_their_part_of_that_room`, in `admission.rs`. Each fails with its fix taken out.
 
-[The script](../../testing/reproductions/load/rival-refuses-logins.py) is still expected to fail, though it asks for more than is safe. It shows only in some runs.
+[The script](../../testing/reproductions/rival-refuses-logins.py) is still expected to fail, though it asks for more than is safe. It shows only in some runs.

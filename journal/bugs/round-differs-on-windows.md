@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, and 0 of 1 with `--control`, which rounds 0.25.
 
 ## The promise
 
-C6: the allowed floating point gives the same bytes with MinGW. `round` is among those that "are exact" (docs/floats.md). S9: an honest client is not corrected.
+C6: the allowed floating point gives the same bytes with MinGW. `round` is among those that "are exact" (docs/build/floats.md). S9: an honest client is not corrected.
 
 ## Cause
 

@@ -10,7 +10,7 @@ In Chromium, two tabs of six began beyond the range of view.
 
 ## The promise
 
-"Open a second tab to meet yourself" (docs/browser.md).
+"Open a second tab to meet yourself" (docs/build/browser.md).
 
 ## Cause
 

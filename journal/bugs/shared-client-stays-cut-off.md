@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, in which each thread h
 
 ## The promise
 
-W2. "If that lasts for 3 s, ask another server, as `AdminClient` does", and "give each its own `part`" (docs/world.md). "Clones share their connections."
+W2. "If that lasts for 3 s, ask another server, as `AdminClient` does", and "give each its own `part`" (docs/build/world.md). "Clones share their connections."
 
 ## Cause
 

@@ -17,7 +17,7 @@ Each row is one run. The same limit on one server alone, or on what all receive,
 
 ## Cause
 
-The [controller](../../docs/overload.md#what-a-worker-measures) saw a shortage only as a queue. Without one a worker stayed calm, so it repeated what was lost, sent copies, and moved shards, all of which add bytes.
+The [controller](../../docs/internals/overload.md#what-a-worker-measures) saw a shortage only as a queue. Without one a worker stayed calm, so it repeated what was lost, sent copies, and moved shards, all of which add bytes.
 Most moves were of servers that took themselves for cut off, though the others were no better off.
 
 ## Fix
@@ -29,7 +29,7 @@ The copies themselves are the experiment (`node/src/link/policing.rs`). They hav
 - A policed link gets no copies, but for one datagram in 16, which keeps the count going.
 - If a worker has such a link, and over two thirds of its traffic is on links that are policed or lose, it is short of network. Loss then raises its level as a long queue does, it is not calm, it does not step aside, and it may [skip a follower](slowing-down-adds-bytes.md#fix).
 - From a count of 8, the link is no witness against either end. Without that, a leader with thin links stepped aside before the proof.
-- A worker that has slowed down as far as it can, and still loses a second later, is [ejected](../../docs/overload.md#a-worker-that-fails-alone) if the fleet is calm. Without that, a single server with 15% of its need kept shards that it could not protect, in 9 seeds of 300.
+- A worker that has slowed down as far as it can, and still loses a second later, is [ejected](../../docs/internals/overload.md#a-worker-that-fails-alone) if the fleet is calm. Without that, a single server with 15% of its need kept shards that it could not protect, in 9 seeds of 300.
 
 To send more and less in turn, and compare what arrives, was not built. One worker of many moves a server's total too little, and each trial would pause the players of a link that is merely noisy.
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, each after 611 s, and 0 of 2 with `--control`. In a
 
 ## The promise
 
-The bots fail only "if they saw a promise broken" (`Bots::supervise`, crates/server/src/cli/up/children.rs). The recipe for a shot ends in a command, and docs/rewind.md says that "`up --backend` and the lab" run such a backend.
+The bots fail only "if they saw a promise broken" (`Bots::supervise`, crates/server/src/cli/up/children.rs). The recipe for a shot ends in a command, and docs/build/rewind.md says that "`up --backend` and the lab" run such a backend.
 
 ## Cause
 

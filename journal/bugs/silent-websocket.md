@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 over WebTransport.
 
 ## The promise
 
-"The page tries WebTransport for 3 s and then a WebSocket, and reconnects by itself" (`docs/browser.md`).
+"The page tries WebTransport for 3 s and then a WebSocket, and reconnects by itself" (`docs/build/browser.md`).
 
 ## Cause
 

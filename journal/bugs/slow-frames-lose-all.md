@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 at 60 frames a second.
 
 ## The promise
 
-T2: "On a clean link, at least 95% of inputs get a state of their own, none is dropped" (`docs/promises.md`). "Inputs come every 10 ms whatever your frame rate", and only "a frame that takes over half a second lets the server make up steps" (`docs/engines.md`).
+T2: "On a clean link, at least 95% of inputs get a state of their own, none is dropped" (`docs/concepts/promises.md`). "Inputs come every 10 ms whatever your frame rate", and only "a frame that takes over half a second lets the server make up steps" (`docs/build/engines.md`).
 
 ## Cause, as the code was
 

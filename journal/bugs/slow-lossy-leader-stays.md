@@ -20,7 +20,7 @@ So the longer pauses also take competition for the cores.
 
 ## The promise
 
-T3: "Across any single fault, the worst session pauses for 2 s at most" (docs/promises.md).
+T3: "Across any single fault, the worst session pauses for 2 s at most" (docs/concepts/promises.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with the same port.
 
 ## The promise
 
-The page "reconnects by itself", and "calls your `ticket` function" again when it needs to (`docs/browser.md`). A ticket has, "for each relay that the token names by its UDP address, the URL at which it takes browsers" (`sdk/js/src/index.d.ts`).
+The page "reconnects by itself", and "calls your `ticket` function" again when it needs to (`docs/build/browser.md`). A ticket has, "for each relay that the token names by its UDP address, the URL at which it takes browsers" (`sdk/js/src/index.d.ts`).
 
 ## Cause
 

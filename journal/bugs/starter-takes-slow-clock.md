@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, which has the cut and 
 
 ## The promise
 
-"One wrong clock does not move it" (docs/world.md; W1e). "At a tie, the date runs on as it was" (docs/going-back.md).
+"One wrong clock does not move it" (docs/build/world.md; W1e). "At a tie, the date runs on as it was" (docs/internals/going-back.md).
 
 ## Cause
 

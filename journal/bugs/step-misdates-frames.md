@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2, at the first step and the second, and 0 of 1 with `
 
 ## The promise
 
-"Go by each frame's `unix_ms`" (docs/api.md), which is "When it was taken" (`openapi.json`). A server whose clock is off "goes by the others'" (docs/going-back.md).
+"Go by each frame's `unix_ms`" (docs/reference/api.md), which is "When it was taken" (`openapi.json`). A server whose clock is off "goes by the others'" (docs/internals/going-back.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ That happened in 6 runs of 7. With no step (`--control`) the player played on in
 
 ## The promise
 
-"Give every repeat of a kick or a release the same `Idempotency-Key`, or a copy that was held up on its way acts again" (docs/api.md).
+"Give every repeat of a kick or a release the same `Idempotency-Key`, or a copy that was held up on its way acts again" (docs/reference/api.md).
 
 ## Cause
 
@@ -34,7 +34,7 @@ A server's own repeat through a failover can also find the key done. If the cloc
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/stepped-repeat-kicks-again.py), and `a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_since` for the leader's answer.
+[The tester's script](../../testing/reproductions/stepped-repeat-kicks-again.py), and `a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_since` for the leader's answer.
 
 ## Cost
 

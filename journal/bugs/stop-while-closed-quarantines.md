@@ -14,7 +14,7 @@ Runs that showed it: 2 of 2, 1 of 1 with `--crash`, and 0 of 1 with `--control`,
 
 ## The promise
 
-Going back before the new build has been open "loses nothing" (docs/patching.md). A failing player is quarantined "Once the world opens", and only "a crash that the dry run did not meet" ends a server. SIGTERM gives one of the exit codes of docs/restarting.md (O9).
+Going back before the new build has been open "loses nothing" (docs/operate/patching.md). A failing player is quarantined "Once the world opens", and only "a crash that the dry run did not meet" ends a server. SIGTERM gives one of the exit codes of docs/operate/restarting.md (O9).
 
 ## Cause
 

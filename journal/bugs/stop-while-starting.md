@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 if the signal comes once they answer the
 
 ## The promise
 
-"Every server is stopped with SIGTERM, and all start again" needs "Nobody, once the player store answers" (docs/etcd.md). Likewise, "If those servers were only cut off, frozen or stopped with SIGTERM, the stall has ended" (docs/recovery.md). docs/operations.md says that `serve` stops in good order "once it runs", but no page says that an earlier stop voids the last seal.
+"Every server is stopped with SIGTERM, and all start again" needs "Nobody, once the player store answers" (docs/operate/etcd.md). Likewise, "If those servers were only cut off, frozen or stopped with SIGTERM, the stall has ended" (docs/recover/recovery.md). docs/operate/operations.md says that `serve` stops in good order "once it runs", but no page says that an earlier stop voids the last seal.
 
 ## Cause
 

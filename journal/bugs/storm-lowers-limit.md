@@ -6,7 +6,7 @@ A developer, a model, found it in the `throttle-*` scenarios, whose load is at a
 
 ## The promise
 
-T5: "While there is room, 99% of logins get a state within 2 s" (docs/promises.md).
+T5: "While there is room, 99% of logins get a state within 2 s" (docs/concepts/promises.md).
 
 ## Cause
 

@@ -16,4 +16,4 @@ Patroni's default limit of 1 MiB holds for synchronous standbys too. It measures
 
 ## Test
 
-`testing/reproductions/outside/sync-standby-not-promoted.py` runs patroni with the shipped file. It needs network namespaces, so it stays a script.
+`testing/reproductions/sync-standby-not-promoted.py` runs patroni with the shipped file. It needs network namespaces, so it stays a script.

@@ -13,7 +13,7 @@ Runs that showed it: 2 of 2, with 10 and 7 of the 120. With `--control`, where t
 
 ## The promise
 
-"While there is room, 99% of logins get a state within 2 s" (T5), and "A zone is one failure" (Z1), which lets logins wait only for the store's failover. docs/zones.md asks for no order of IDs. Only docs/relays.md does, for relays.
+"While there is room, 99% of logins get a state within 2 s" (T5), and "A zone is one failure" (Z1), which lets logins wait only for the store's failover. docs/operate/zones.md asks for no order of IDs. Only docs/operate/relays.md does, for relays.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`.
 
 ## The promise
 
-"set `TOP_SPEED` to 100 and run it again: it names the player, the tick and the limit" (docs/tutorial.md, step 3).
+"set `TOP_SPEED` to 100 and run it again: it names the player, the tick and the limit" (docs/start/tutorial.md, step 3).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 2 of 2 in Chromium, 2 of 2 by the script, and 0 of 1 with `
 
 ## The promise
 
-"Kill my server" "first waits for the last kill to be repaired" (docs/browser.md).
+"Kill my server" "first waits for the last kill to be repaired" (docs/build/browser.md).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `uncarried-minority`: a few clients that cannot be carried wait for a cut to end
 
-Mended. It cost only service, and was what [`minority-cut`](minority-cut.md) left for clients that take no part in [carrying](../../docs/carrying.md).
+Mended. It cost only service, and was what [`minority-cut`](minority-cut.md) left for clients that take no part in [carrying](../../docs/internals/carrying.md).
 
 ## How it showed
 

@@ -32,4 +32,4 @@ A store is judged by the tip that shard 0 has logged, and no longer by what any 
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/unconfirmed-change-stalls-facts.py) must pass, and so must the simulator's story `facts`, which found this bug too.
+[The tester's script](../../testing/reproductions/unconfirmed-change-stalls-facts.py) must pass, and so must the simulator's story `facts`, which found this bug too.

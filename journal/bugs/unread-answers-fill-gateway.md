@@ -10,7 +10,7 @@ The stranger sends many requests for `/certificate` on each connection, each wit
 
 ## The promise
 
-"At a gateway, one address displaces only its own once it has its share" (SECURITY.md). It may have a quarter of the browsers, "and about twice as many TCP connections" (docs/browser.md).
+"At a gateway, one address displaces only its own once it has its share" (SECURITY.md). It may have a quarter of the browsers, "and about twice as many TCP connections" (docs/build/browser.md).
 
 ## Cause
 

@@ -42,15 +42,15 @@ Take any design, and cut it off from the coordinator at some moment, when the st
 
 **If it makes no write until the coordinator is back,** as it must if each write is to be announced there first, it breaks promises that hold while etcd is down:
 
-- [Play goes on](../../docs/promises.md#what-checks-them). Those who leave could not be evicted, so memory would fill, or logins stop. And no [first visit](only-visit.md) could begin.
-- `node.store_online_every_ms` [bounds what the loss of every replica costs](../../docs/recovery.md), and a deleted player's row [is a tombstone within seconds](../../docs/api.md#deleting-a-player).
-- If etcd's data is lost, [an orderly stop writes the online players](../../docs/recovery.md#the-cluster-is-gone).
+- [Play goes on](../../docs/concepts/promises.md#what-checks-them). Those who leave could not be evicted, so memory would fill, or logins stop. And no [first visit](only-visit.md) could begin.
+- `node.store_online_every_ms` [bounds what the loss of every replica costs](../../docs/recover/recovery.md), and a deleted player's row [is a tombstone within seconds](../../docs/reference/api.md#deleting-a-player).
+- If etcd's data is lost, [an orderly stop writes the online players](../../docs/recover/recovery.md#the-cluster-is-gone).
 
 **If it does write,** there are two histories that are the same up to the cut. In the first, the store confirms a write, every disk is lost, and the store goes back to D. In the second, that write never reaches the store, and every disk is lost.
 Afterwards the store holds D in both. The coordinator has heard nothing since the cut, so it is the same in both. The disks are empty, and the player is offline, so no client remembers anything.
 
 The new servers therefore do the same in both. If they serve D, the first history shows this bug. If they refuse it, the second breaks the promise that no number of servers' crashes touches offline players, and that
-[`accept-loss` resumes the shard](../../docs/recovery.md#a-shard-is-stalled): a sound store, which has lost nothing, is refused until an operator gives up writes that never existed.
+[`accept-loss` resumes the shard](../../docs/recover/recovery.md#a-shard-is-stalled): a sound store, which has lost nothing, is refused until an operator gives up writes that never existed.
 A note in the coordinator that a shard *may* write does not help. It has to be there before the cut, so it is there in both histories, and refuses every store after every such crash.
 
 **The latest copy comes too late for a player who has gone on from the old one,** by a login, a new command, a kick or the like. It is then in the new era, and replaces its row if the latest copy is put back while it is in memory.
@@ -61,7 +61,7 @@ To keep the later copy's row instead would only change the loser, from the last 
 It sees a player of one era and a row of the era before, just as for everybody who has logged in and is not yet written. To tell them apart, each session and row would have to name the version that it was lifted from.
 The row is not replaced unasked, though. The latest copy lacks the new era's first write, so it is `behind`, and only `accept-store-loss` lets the shard write to it. That says that rows will be replaced, and to keep a dump, and the player is told of a loss.
 
-Only a party outside the cluster can know. A backend's receipts do, and [it can ask about them](../../docs/api.md#commands).
+Only a party outside the cluster can know. A backend's receipts do, and [it can ask about them](../../docs/reference/api.md#commands).
 
 ## Tests
 

@@ -46,7 +46,7 @@ Where the third server's absence would give it away, let that be one which joine
 
 Nor can clients stand in, as they do for [old disks](two-old-disks.md). One that knows better probes the later replica set, all of which is absent, so no takeover hears it. And a command's player may have no client at all.
 
-Nor can a server that was only frozen or cut off, and saw nothing, refuse: its shard [must resume by itself](../../docs/recovery.md#a-shard-is-stalled).
+Nor can a server that was only frozen or cut off, and saw nothing, refuse: its shard [must resume by itself](../../docs/recover/recovery.md#a-shard-is-stalled).
 
 `a_restored_coordinator_shows_no_old_state_after_a_sole_follower_took_over_without_the_store`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"The processes that `up` starts. None outlives it" (crates/server/src/cli/up/children.rs). `--fresh` "erases the saved world" (docs/operations.md).
+"The processes that `up` starts. None outlives it" (crates/server/src/cli/up/children.rs). `--fresh` "erases the saved world" (docs/operate/operations.md).
 
 ## Cause
 

@@ -10,7 +10,7 @@ The old servers set their replicas aside as unreadable, and 12 or 13 of 16 shard
 
 ## The promise
 
-"If you did not raise `VERSION`, the old build will do as it is" (docs/patching.md).
+"If you did not raise `VERSION`, the old build will do as it is" (docs/operate/patching.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 ## The promise
 
-"Nothing of a hidden player leaves the view server" (docs/views.md, V2), and "A view server that lacks the release, or was started without `--releases`, exits when the game changes" (docs/patching.md).
+"Nothing of a hidden player leaves the view server" (docs/build/views.md, V2), and "A view server that lacks the release, or was started without `--releases`, exits when the game changes" (docs/operate/patching.md).
 
 ## Cause
 

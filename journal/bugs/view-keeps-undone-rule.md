@@ -23,7 +23,7 @@ The same release, patched in again, has the same origin. That is sound, since it
 ## Elsewhere
 
 `backup`, `restore` and calls between servers send the same headers, so they tell the two patches apart too.
-Peers' keys still depend on the count alone. Only a server that ran on could have the undone patch, and it [stops using an etcd](../../docs/going-back.md#the-coordinator) that has gone back.
+Peers' keys still depend on the count alone. Only a server that ran on could have the undone patch, and it [stops using an etcd](../../docs/internals/going-back.md#the-coordinator) that has gone back.
 
 ## Tests
 

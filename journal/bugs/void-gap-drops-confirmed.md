@@ -19,4 +19,4 @@ At first, a server counted only if its process had been informed in the run of t
 ## Tests
 
 `but_a_witness_does_put_back_what_may_have_been_confirmed`, in `crates/store/tests/stores/facts_given_up.rs`.
-[The tester's script](../../testing/reproductions/record/void-gap-drops-confirmed.py) must pass too. It lets the two other servers refuse facts until the witness has thawed.
+[The tester's script](../../testing/reproductions/void-gap-drops-confirmed.py) must pass too. It lets the two other servers refuse facts until the witness has thawed.

@@ -24,7 +24,7 @@ A pool for short reads was rejected: enough waiting reads would fill that too, a
 
 ## Tests
 
-`reads_that_wait_for_the_store_let_a_read_of_an_online_player_go_first`, in `testing/end-to-end/server/requests.rs`, and [the tester's script](../../testing/reproductions/store/waiting-reads-bar-others.py), which is stricter.
+`reads_that_wait_for_the_store_let_a_read_of_an_online_player_go_first`, in `testing/end-to-end/server/requests.rs`, and [the tester's script](../../testing/reproductions/waiting-reads-bar-others.py), which is stricter.
 
 ## Cost
 

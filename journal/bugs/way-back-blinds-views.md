@@ -13,7 +13,7 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, where both builds are 
 
 ## The promise
 
-Going back before the new build has been open "loses nothing" (docs/patching.md). When "the cluster is patched", a view server "starts afresh, as the cluster's release if that is staged. If its build does not fit, it exits" (docs/views.md).
+Going back before the new build has been open "loses nothing" (docs/operate/patching.md). When "the cluster is patched", a view server "starts afresh, as the cluster's release if that is staged. If its build does not fit, it exits" (docs/build/views.md).
 
 ## Cause
 

@@ -12,7 +12,7 @@ Runs that showed it: 6 of 6, and 0 of 2 with `2da16371`, from before that fix. W
 
 ## The promise
 
-"Makes up to 4,096 changes, all or none", and "A change that got 503 may still take effect, but not after a later one" (docs/world.md; W1g, W1h).
+"Makes up to 4,096 changes, all or none", and "A change that got 503 may still take effect, but not after a later one" (docs/build/world.md; W1g, W1h).
 
 ## Cause
 
@@ -32,4 +32,4 @@ No log is joined with another by name. The writer may put its change back whole,
 
 ## Tests
 
-[The tester's script](../../testing/reproductions/record/writer-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.
+[The tester's script](../../testing/reproductions/writer-makes-half-a-change.py) must pass, and so must the simulator's story `facts`, which found this bug too.

@@ -14,7 +14,7 @@ Runs that showed it: 4 of 4, and 0 of 3 in the control. With `--replug`, 1 of 1,
 
 ## The promise
 
-With AF_XDP "the protocol is the same, and clients cannot tell" (`docs/xdp.md`). That page says that a reply goes to where "the peer's last datagram came from". T3 allows a pause of 2 s.
+With AF_XDP "the protocol is the same, and clients cannot tell" (`docs/operate/xdp.md`). That page says that a reply goes to where "the peer's last datagram came from". T3 allows a pause of 2 s.
 
 ## Cause, as the code was
 

@@ -10,7 +10,7 @@ Six servers had 900 players. Once two had been restarted with the zones `a` and 
 
 ## The promise
 
-"You can add zones to a running cluster by a rolling restart" (docs/zones.md). "While there is room, 99% of logins get a state within 2 s" (T5).
+"You can add zones to a running cluster by a rolling restart" (docs/operate/zones.md). "While there is room, 99% of logins get a state within 2 s" (T5).
 
 ## Cause
 

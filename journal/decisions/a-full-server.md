@@ -4,7 +4,7 @@
 
 Eight servers of six workers were offered 400,000 bundled players, and collapsed at about 42,000 each, before any fault. The worst pause grew by a second every second, to 71 s. Live servers were deposed 311 times.
 
-A fleet's report now says [where each server's lateness came from](../../docs/fleet.md#running-a-plan). It said that the workers were kept from running for a quarter of their time, though the hosts took almost nothing, and the machines had a core or more idle.
+A fleet's report now says [where each server's lateness came from](../../docs/test/fleet.md#running-a-plan). It said that the workers were kept from running for a quarter of their time, though the hosts took almost nothing, and the machines had a core or more idle.
 
 ## Three causes
 

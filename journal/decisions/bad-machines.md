@@ -6,7 +6,7 @@ A server that stalled twice a second kept all its players, 97% on time. One that
 and three fifths of all lateness lay on paths that the server itself cannot see. Balance weighed busy time over 30 s, and ejection needed a second at the top level of overload. Neither looked at lateness.
 An [earlier ejection for lateness](no-ejection-for-lateness.md) had caused a collapse.
 
-[The guide](../../docs/bad-machines.md) has the rules. This page has the reasons.
+[The guide](../../docs/internals/bad-machines.md) has the rules. This page has the reasons.
 
 ## What to measure
 
@@ -179,3 +179,17 @@ It has a price on a link that really is full. The first players were 98.9 to 99.
 
 **The fleet's 13,445 refusals.** That run did not record their causes, so this is a reading. Five servers stopped admitting abruptly, all workers at once, for about five seconds, and they were not the latest servers. One passing queue during the ramp does just that: 3 s at level 6, and 2 s to come down.
 The other candidate is a slow server's own limit. It is overruled if the fleet has room, but that needed two thirds of the workers calm, and none ejected for a second. It now needs half, and ejections do not count. The work of logins [still lowers the limit](../bugs/storm-lowers-limit.md).
+
+## A slow server that blamed others
+
+Of the five failed seeds above, 1033 and 1214 still failed. In both, a server that ran at 40% of its speed was 99% busy and made most of its inputs late, yet kept its players for 6 to 15 s.
+
+| Fault | Mend |
+| --- | --- |
+| Its passes took 7 ms, and each ack waited in its socket for the end of one. It counted that wait against its followers, which moves nothing | The part of a wait that a pass explains is the worker's own |
+| In seed 1163, the same passes made every round trip 7 ms long, so it blamed its link. That counts only in a shortage of network | A link is not blamed while a pass takes over 4 ms |
+| In 1033 it took a shard while it was 84% busy, because the donor's capacity stood in for its own | The donor's capacity counts only for a taker that is at most 65% busy |
+| In a noisy fleet, only a worker that was *held up* for most of 2 s skipped the steps | So does one that is that late for any cause |
+
+The first and third together mended 1033 and 1214, and we did not try each alone. Of seeds 1000 to 1299, 1163 and 1067 then failed, and the second mend is for 1163.
+In 1067, a bad server was called back early because another's players had nowhere to go. It was late again, and so was still on probation when the story ended. That is the rule, and the story's judge does not allow for it. Both are left as they are.

@@ -7,7 +7,7 @@ moving shards also kept some honest players waiting. Five bugs came of it, from 
 
 ## The design
 
-A follower passes the sealed packets on. [The guide](../../docs/carrying.md) has the steps.
+A follower passes the sealed packets on. [The guide](../../docs/internals/carrying.md) has the steps.
 
 - **The carrier is part of the player's address,** as a relay's connection ID is. So the challenge, the defence against copied packets and the limit on moves apply unchanged.
 - **The carrier is not replicated.** No format on disk changes, and a new leader tries the direct path first.

@@ -28,7 +28,7 @@ notice without agreeing on a counter.
 ## What it costs us
 
 - It is less widely deployed than the other two, and is not in WebCrypto or approved under FIPS. It is in libsodium, and
-  all the vectors of `docs/protocol.md` were opened from Python with `pyaegis` and `blake3`. (`pyaegis` wraps the same C
+  all the vectors of `docs/protocol/protocol.md` were opened from Python with `pyaegis` and `blake3`. (`pyaegis` wraps the same C
   library as the crate, so that checks our document, and not the cipher.)
 - A repeated nonce gives away the cipher's state. So nonces are never left to a caller's care: a client's counter lives with its
   key, an owner's goes with an epoch that is granted once, and the rest are random.

@@ -62,7 +62,7 @@ The gap was 70 ms. The 0.9 s was only when the judge saw that player know the fa
 The loan ends the last delay under [What it costs](#what-it-costs), wherever one peer has run on. That was a wrong answer too, and lasted for as long as the stall.
 The other delay remains, and is bounded by a failover, which W1 allows. Shard 0's heir used to add 400 ms to it if only that shard knew of the confirmation, and no longer does.
 
-One case is left in the known issues: every server has restarted, and shard 0 is served over a second after another shard.
+One case was left: every server has restarted, and shard 0 is served over a second after another shard. A worker now [waits for its first facts however long they take](../bugs/steps-before-first-facts.md).
 
 The story `facts` now ends by stopping all servers, or one while shard 0 is stalled, just as the store takes a change. Of 100 seeds, 43 fail without the asking at once, and 54 without the loan.
 At first a server borrowed only once. Seed 202 showed that it could borrow from a peer that was a change behind, and stay there for the stall. Seeds 0 to 1,000 now pass.

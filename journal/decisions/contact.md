@@ -70,7 +70,7 @@ A step that is not marked depends only on the named offer, which the client has.
 A marked step needs the owner's latest offer, which may be lost. The owner sends that one twice, and the checker tries again as late offers come. Leaders in the simulator also tell it.
 
 The wrong guess was that this would be enough on real processes. With the leaders' help switched off, 22 of 31 runs at the wall failed as undecided. Nearly all were read-backs: after a goodbye, a second of fillers goes by offers that no client is sent.
-No record can have those, short of an API that lists old offers. They are counted as `offers_unsent`, judged by the game's limits alone, and fail no run.
+No record can have those, short of an API that lists old offers. They were excused as `offers_unsent`, until [servers wrote them down](marked-steps.md).
 
 ## Figures
 

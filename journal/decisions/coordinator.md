@@ -37,7 +37,7 @@ prefers. The 32-core machine was heavily loaded by other work (load average up t
 | `a_frozen_leader` | 20 | 427 ms | 488 ms | 703 ms |
 | `a_killed_leader`, election timeout 1,000 ms, no pre-vote | 20 | 1,041 ms | 1,343 ms | 2,127 ms |
 
-So etcd's default election timeout alone can break the limit, and `docs/operations.md` asks for 300 ms. A member that answers clients but is cut off
+So etcd's default election timeout alone can break the limit, and `docs/operate/operations.md` asks for 300 ms. A member that answers clients but is cut off
 from its peers should behave as a frozen one does; that case has no test of its own here.
 
 **An etcd that forgets** could grant an epoch twice. Each snapshot is compared with what we knew before asking for it. If a version has gone

@@ -1,7 +1,7 @@
 # Timing the players fairly
 
 The promises say that emulated path delay is subtracted and that the harness decides who is healthy. Done loosely, either one can make
-any server pass. Done too strictly, a run fails for what its own emulated network did. [Scenarios](../../docs/verdicts.md) has the rules; this is why.
+any server pass. Done too strictly, a run fails for what its own emulated network did. [Scenarios](../../docs/test/verdicts.md) has the rules; this is why.
 
 **What to subtract.** Taking off the link's nominal round trip leaves jitter and loss in, so a 5% loss would fail T1 by itself. Taking off a
 generous bound hides a slow server. So each input gets its own figure. Its clock starts when the first datagram that holds it comes out of the

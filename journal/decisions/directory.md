@@ -1,7 +1,7 @@
 # The directory
 
 A token names four servers, and the view servers of that moment. Three bugs came of a client that knew no others: [`unnamed-server`](../bugs/unnamed-server.md), [`ticket-without-views`](../bugs/ticket-without-views.md) and [`client-outlives-view-servers`](../bugs/client-outlives-view-servers.md).
-Now a leader sends each client [a directory](../../docs/protocol.md#the-directory), unasked.
+Now a leader sends each client [a directory](../../docs/protocol/protocol.md#the-directory), unasked.
 
 | Option | Outcome |
 | --- | --- |

@@ -16,7 +16,7 @@ put an input on the wrong tick. Beside its payload and its tag, an Input has 6 b
   a route. An owner sends short States only to a client that has confirmed a tick which it made itself. So after a failover both go back to long headers unasked.
 - A short Input that does not open earns no Reset. Otherwise every planned move would invite its players to log in again.
 
-**Step codes.** A game may give an [extrapolation](../../docs/extrapolation.md), and a reply then holds its errors, for each step since the confirmed tick and no more.
+**Step codes.** A game may give an [extrapolation](../../docs/build/extrapolation.md), and a reply then holds its errors, for each step since the confirmed tick and no more.
 
 **Labels** of 3 bytes in a bundle, for a packet of under 79 bytes whose connection ID is under 2¹⁸. A relay draws such IDs while it has fewer than 32,768.
 

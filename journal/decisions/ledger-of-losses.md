@@ -31,7 +31,7 @@ The documents of `9de5545` admitted some ways to lose data or to give a wrong an
 
 The flag is needed only when the absent servers could be a majority. Suppose that they run, and are cut off from the rest and from etcd.
 
-They see an outage of etcd with a minority down, through which [the promises](../../docs/promises.md) have them play on. The others see silence, just as if those servers had burnt, and must then be able to resume.
+They see an outage of etcd with a minority down, through which [the promises](../../docs/concepts/promises.md) have them play on. The others see silence, just as if those servers had burnt, and must then be able to resume.
 Each side gets the very packets that it would get in a harmless history. So one of the two promises must give way, or somebody outside must say which history it is. The flag is that statement, and without it the command refuses.
 
 An absent server that does reach etcd, or any server that knows of the new era, stops within its [lease](lease.md), whatever the flag says.
@@ -47,7 +47,7 @@ One process takes the key with a `ttl` of 3 s, and is stopped just before `updat
 | `etcd3` | 10 | believed that it led, in all 10 | the one that woke |
 | `etcd`, which `deploy/` and the lab use | 10 | was refused, in all 10 | the successor |
 
-That shows this race to be gone, and not that patroni has no other. If a failover does lose a write, the servers find the store `behind`, and [`merge-store`](../../docs/recovery.md#merge-two-copies) can bring it back from the other copy.
+That shows this race to be gone, and not that patroni has no other. If a failover does lose a write, the servers find the store `behind`, and [`merge-store`](../../docs/recover/recovery.md#merge-two-copies) can bring it back from the other copy.
 
 ## A second odd server
 

@@ -1,7 +1,7 @@
 # Frames through shared memory
 
 A direct input cost a worker about 2.7 µs on AF_XDP, and over half of that was the kernel's work for veth. So no machine at hand could show the server of 50,000 players that the project aims at.
-[memif](../../docs/memif.md) carries the same frames through shared memory, as DPDK and VPP do. **It is no network card,** and no figure here includes one.
+[memif](../../docs/operate/memif.md) carries the same frames through shared memory, as DPDK and VPP do. **It is no network card,** and no figure here includes one.
 
 Twelve servers then held twice the sessions that they did on AF_XDP: 4,077 a core through a kill, against 2,063. With DPDK between and its cores counted, they hold 3,323.
 The goal of 6,000 is missed. The takeover sets the limit now, and not the frames. [The report](../../reports/memif.md) has every run.

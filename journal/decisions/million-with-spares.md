@@ -71,7 +71,7 @@ One run of `5fb487c7`, without admission. **It no longer collapses, but 406 sess
 | The median worker: computing; kernel; waiting for a core; asleep | 48; 10; 31; 10% | |
 
 Time was stopped for 48% of play. Nobody was refused, and players had 5,770 corrections in all. For 5 s after the loss, the fleet applied 76 to 80% of what it had before.
-The read-back is a million logouts and then a million logins within a second. The store fell behind, links lagged, and shards moved about a thousand times. 406 logins had no answer within their 15 s. That is half a shard, but we did not record whose they were.
+The read-back is a million logouts within a second, and then their logins, 32,768 at a time. The store fell behind, links lagged, and shards moved about a thousand times. 406 logins had no answer within their 15 s. We did not record whose they were. [`ten-logins-a-second`](../bugs/ten-logins-a-second.md) is a possible cause.
 A fifth of this run, on four servers, had applied 7 to 8.7 million a second and read everybody back.
 
 ## A pulse of our own
@@ -90,3 +90,83 @@ So something in the hosts or their tunnels runs by the wall clock. We had suspec
 
 Then a last question: do placement's final rules keep their gain for 200,000 on another fleet, and what do three followers cost there? That takes 65 machines.
 The million's floor has that period too, at an eighth of the size: we have less time to spare.
+
+# The last fleets
+
+## The questions
+
+1. Generators' machines made most of the lateness among eight servers. With 10,000 players on each server, which share of generators shows the servers best: one machine for each, one and a half, or two? Do two workers beat three, since they send fewer datagrams? Six servers, in turns, take 20 machines.
+2. Whose read-backs fail with a million on twenty servers, and why? A fifth of that run read everybody back, so it takes the 140 machines.
+3. What do the final code's 200,000, its relays and its million give, now that reads take turns? That takes the whole fleet.
+
+## How many generators
+
+Each cell is one run of 15 timed seconds, with 60,000 players on six servers: the share on time, and the median in ms. The four took turns, on `4770cb15`, for 30 core-hours.
+
+| Generators' machines; their threads; workers | Turn 1 | Turn 2 | Turn 3 |
+| --- | --- | --- | --- |
+| 6; 3; 3, as before | 85.8; 11.2 | 95.0; 9.3 | 80.0; 13.2 |
+| 9; 2; 3 | 92.7; 10.9 | 97.0; 9.2 | 94.8; 10.8 |
+| 12; 3; 3 | 94.7; 9.5 | 95.6; 8.5 | 95.8; 8.8 |
+| 12; 2; 2 | 92.6; 10.8 | 98.3; 8.9 | 79.6; 12.9 |
+
+The plans now use the second row, which has most of the third's gain on a fifth fewer machines. Two workers gain nothing.
+The best six machines become the servers, so a larger fleet also had better servers, and that is part of each gain. **So the runs below do not compare with those above as code alone.**
+
+We looked at halving the lease's questions too. The vote on the date needs an answer from every server as often, and shares those datagrams, so nothing would be saved.
+A worker now ranks its copyset before the whole fleet when it looks for a better follower. That search was most of a control pass of 1.5 ms among 240 workers. The gain was not timed by itself.
+
+## A million on twenty, again
+
+One run, with the mend of [`ten-logins-a-second`](../bugs/ten-logins-a-second.md), on `a120a672` and the first form of this page's other changes. It took 115 core-hours. **Every session was read back,** and none of 3.0 billion states was wrong.
+
+| | This run | The last |
+| --- | --- | --- |
+| Inputs applied, in millions a second | 48 to 54, where the best second had 61. After the loss, 42 to 50 | 42 to 50; 53; 34 to 42 |
+| Time stopped | 43% | 48% |
+| The longest pause; at the loss | 2.8; 2.2 s | 2.7 s |
+| Protected again after | 25 s | 30 s |
+| Unanswered when read back | **0** | 406 |
+| The median worker: computing; kernel; waiting for a core; asleep | 45; 11; 34; 10% | 48; 10; 31; 10% |
+
+The worst second had 78% of that best before the loss, and 73% of nineteen twentieths of it after, where T8 asks for 80%. Players had 4,088 corrections, so some got fillers, which T8 forbids. One run does not prove that the mend was the cure.
+
+That run had the mend's first rule, which then broke T8 in the simulator and was replaced.
+
+## The final code
+
+The first two runs of 200,000 on the final code shared a fleet with other runs, and were far worse than the last fleets'. Is that the hosts, or the code? One more run, alone on a new fleet, takes 78 machines.
+
+**Every share on time is worse than on the fleets above, and so is every floor.** We are late 2.7 to 12 times as often as the floor, where it was 2.8 to 16. That points to the hosts. But no earlier build ran on these fleets, so **a fault of the newer code or of the new share of generators is not ruled out.**
+All ran `b462ba7b` on AMD family 25, for 630 core-hours. Run 1 played beside a million on twenty, and run 2 beside the relays, on other machines of the million's fleet. Run 3 had its own. No state was wrong in any. [The reports](../../reports/million-with-spares) begin with `last-`.
+
+| | 1: 200,000 | 2 | 3 | Through relays | A million |
+| --- | --- | --- | --- | --- | --- |
+| On time | **91.63%** | **93.43%** | **93.09%** | **86.15%** | **84.94%** |
+| The floor; times as often late | 96.86%; 2.7 | 98.58%; 4.6 | 98.91%; 6.3 | 98.85%; 12 | 98.34%; 9.1 |
+| Of punctual inputs; how many those were | 94.7%; 79% | 95.3%; 80% | 94.9%; 83% | 90.5%; 82% | 86.6%; 89% |
+| Servers with players that had 99% of those | 0 of 24 | 2 of 25 | 4 of 25 | 0 of 25 | 0 of 99 |
+| The best of them; half; 90%; the last | 98; 91; 83; 77% | 98; 94; 89; 67% | 98; 94; 85; 67% | 94; 85; 79; 71% | 98; 86; 71; 60% |
+| The typical input; the slowest 1%, ms | 9.9; 63 | 10.0; 39 | 10.8; 37 | 12.2; 57 | 12.4; 58 |
+| The limit: the floor's | 5.7; 50 | 5.4; 24 | 6.0; 21 | 5.6; 21 | 5.6; 27 |
+| Logins: half; 90%; the last, s | 10; 18; 20 | 10; 18; 21 | 10; 18; 21 | 10; 18; 21 | 51; 91; 104 |
+| Refusals | 0 | 0 | 0 | 0 | 5,612, and all got in |
+| The fault's pause; the longest other, ms | **4,438; 6,299** | 435; 381 | 477; 221 | **1,910; 1,910** | 698; 420 |
+| Inputs never applied | **3.3 million** | 0 | 0 | **344,000** | 0 |
+| Moves, for each shard | 0.9 | 1.2 | 1.0 | 1.3 | 1.7 |
+| The median worker: computing; kernel; waiting for a core; asleep | 30; 9; 19; 42% | 29; 9; 18; 45% | 31; 9; 17; 43% | 30; 9; 23; 37% | 36; 9; 22; 33% |
+| Late by: network; follower; generator; behind; stalled | 53; 23; 9; 6; 6% | 54; 26; 7; 6; 5% | 52; 24; 10; 6; 5% | 71; 11; 1; 5; 8% | 34; 30; 6; 16; 11% |
+| Medians, ms: the generator; the owner; the follower; the network | 1.2; 1.8; 3.1; 2.7 | 1.2; 1.8; 3.2; 2.8 | 1.3; 1.9; 3.3; 3.2 | 0.2; 2.1; 3.6; 5.0 | 1.4; 2.5; 3.8; 3.1 |
+
+1. **The million dropped nothing, and nobody paused for over 0.7 s.** The last one dropped 2.1 million inputs and paused players for 5.8 s. Lighter generators are the likely reason.
+2. **Our guess of 94% without the reads' pulse was wrong,** or the hosts hid it. The million moved shards twice as often as the last. We do not know whether worse hosts or [the new blame](bad-machines.md#a-slow-server-that-blamed-others) did that, nor what the moves cost.
+3. **The two stages that cross the tunnel grew most:** from 4.9 ms together to 5.8 to 6.5 with 200,000. The owner's grew by 0.2 ms. Three quarters of the late inputs were late in those two.
+4. **Run 1's long pauses fall in the seconds in which one generator's host took 0.9 of its cores.** We did not check that its players were the ones who paused. The relays' pause is not traced.
+5. **What stands in the way** is still the sum of four flights through tunnels that share the workers' cores. The floor itself missed 99% in every run, so by the lab's rule none of them can show T1. Fewer servers, three followers and the probe were not run again.
+
+### Twenty servers
+
+**78 sessions were left unread.** The fleet applied 33 to 43 million inputs a second, and 29 to 39 after the loss. Time was stopped for 58% of play, the longest pause was 1.7 s, and shards were protected again after 20 s.
+All 78 were at one server, in shards that it served throughout. Most of those that we read heard only challenges and deferrals for their 15 s, and 6,653 other logins took over 5 s.
+That server had applied about two thirds as many inputs as the mean one, with no stolen time. During the read-back it logged that its followers took nothing in, and that the store confirmed no write, and its shards were failing over at the end.
+So its link was probably the trouble, as in [`ten-logins-a-second`](../bugs/ten-logins-a-second.md). Nothing shows a loss, and nothing shows that those 78 kept their moves.

@@ -58,7 +58,7 @@ The last is the price of a search that never gives up. Instances that lie apart 
 
 ## The trials
 
-`cargo xtask trials contact` plays Hockey on four servers and two view servers. [The guide](../../docs/contact.md#measured) has the figures.
+`cargo xtask trials contact` plays Hockey on four servers and two view servers. [The manual](../../docs/reference/performance.md#contact) has the figures.
 
 - Against honest attackers, the deepest was 693 mm short of the guards' line in every run. That is where a disc of 800 mm rests between two guards, so nobody sank in at all, with kills or without.
 - The gate is 2.4 m wide, where the model's was 3 m, and it jams: 33 of 200 got through in one run, and 3 in the other. The likely cause is that bots press straight on and never step aside, but the fence was not ruled out.

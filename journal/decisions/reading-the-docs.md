@@ -12,14 +12,14 @@ The doubtful points were checked against the source only afterwards. No command 
 - **What it does not do.** Players do not collide or see each other, and the world does not change. There are no accounts and no combat. Saved players do not survive
   a change of rules. Two crashes at once may need an operator. It has not run in an engine, on a real network card, or in a shipped game.
 
-The README alone gave the first answer and most of the third. The second needed [capacity](../../docs/capacity.md), which the README linked only as the source of a run.
+The README alone gave the first answer and most of the third. The second needed [capacity](../../docs/operate/capacity.md), which the README linked only as the source of a run.
 
 ## Stumbles
 
 | Kind | What | Mend |
 | --- | --- | --- |
 | Missing | The README and "How it works" said "saved", and never that it means memory by default | Said in both, and in the promises |
-| Missing | That a new rule or level strands every saved player had to be pieced together from three places | A limit in the README, and [a section](../../docs/operations.md#builds-with-other-rules) |
+| Missing | That a new rule or level strands every saved player had to be pieced together from three places | A limit in the README, and [a section](../../docs/operate/operations.md#builds-with-other-rules) |
 | Missing | Nothing said that the program `surefoot` is Skyreach's server, and that a studio runs its own | Said in "How it works", operations and the tutorial |
 | Missing | The README did not say what running it costs | A paragraph |
 | Contradiction | The page on engines let one player crash server after server; S12 allows one | The page was stale: `sdk/host/tests/rover.rs` tests S12 for C |
@@ -38,7 +38,7 @@ Two suspicions were wrong. The constants on the page about overload and the list
 
 ## Left as it was
 
-- The README's figures, [performance](../../docs/performance.md) and [capacity](../../docs/capacity.md) were about to be measured again. They cite seven commits and two processors, which a
+- The README's figures, [performance](../../docs/reference/performance.md) and [capacity](../../docs/operate/capacity.md) were about to be measured again. They cite seven commits and two processors, which a
   buyer cannot compare. The README says "bundled" without explaining it, and tells of goals that were missed, which is history.
 - No tool carries saved players over to new rules. A live game changes its rules often, so this was the reader's largest doubt about the product.
 - The crate `surefoot` does not export `Buggy`, so a studio needs a second crate of ours to run the `poison` scenarios.

@@ -5,7 +5,7 @@
 A neighbour is drawn 220 ms behind its latest view, and a shot then takes a round trip to reach the backend. Puck moves 25 m/s, so by then its target is 8 m or more from where it was drawn.
 The only way to judge such a shot was a ring of positions in every state, and a read of the target for each shot. That cannot say who else was there, and makes every input pay.
 
-[The manual](../../docs/rewind.md) says what was built.
+[The manual](../../docs/build/rewind.md) says what was built.
 
 ## Who answers
 

@@ -2,7 +2,7 @@
 
 Someone who had written none of the code looked for lost data and wrong answers in the rare paths: accepting a loss, backup and restore,
 commands across them, the cold store, and identity. The method was to read the code for a weak spot, and then to attack real server
-processes from outside, with the command line, the HTTP API and a client written from `docs/protocol.md`. Each figure is from one run.
+processes from outside, with the command line, the HTTP API and a client written from `docs/protocol/protocol.md`. Each figure is from one run.
 
 ## Found and mended
 

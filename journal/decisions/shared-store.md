@@ -84,7 +84,7 @@ The two bugs in fencing need a write that lands after a salvage, and take some h
 
 ## On PostgreSQL, by hand
 
-One run, with three servers, etcd and one PostgreSQL 15, followed [the guide](../../docs/recovery.md). It had 2,000 offline players in 256 shards, of whom 40 changed after a `pg_dump`.
+One run, with three servers, etcd and one PostgreSQL 15, followed [the guide](../../docs/recover/recovery.md). It had 2,000 offline players in 256 shards, of whom 40 changed after a `pg_dump`.
 
 | Done | Seen |
 | --- | --- |

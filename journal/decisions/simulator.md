@@ -93,6 +93,27 @@ Each is a patch of a line or three in `testing/sim/planted-bugs`. On commit 4c55
 
 The thousand seeds in `cargo test` would have missed one of them. On `f5cf720` all eleven were found again, the last by seed 798.
 
+### One build for all of them
+
+With a hundred bugs, a build for each had become the limit. Most were no longer hunted after each change, and one no longer compiled.
+
+| Design | Cost |
+| --- | --- |
+| An incremental build for each, at `opt-level = 1`, five at a time | No bug was caught in the first 2.5 minutes after the first build, on about five cores. The simulator holds the engine four times, once for each game |
+| Every patched function gets both bodies, and the environment chooses | One release build of about three minutes. 48 bugs were then hunted in two minutes, with up to 60 seeds each, on the same cores |
+
+The second is what mutation testers call mutant schemata. Two patches changed more than a function's body, and were rewritten.
+
+Hunting all of them again found these gaps:
+
+- **A run that never ended hung the sweep.** With two of the bugs of contact, some seeds did so. Such a run now fails after two simulated minutes of overtime.
+- **`ejection-among-the-throttled` was no longer caught.** Its test passed with the bug, so that guard had no test. It has one now.
+- **A patch without context can drift.** After a change above it, `world-fact-never-forgotten` landed on a twin of its line, and was missed. It now has a line of context.
+- **A `Test:` was never run without its bug.** It is now.
+- **`crowd-shows-the-way-of-the-hidden` breaks N4 in half of the seeds,** and its own N1 in about one of 200.
+
+The rarest is `one-ack-of-three`, which took 2,016 seeds.
+
 ## As the fleet grows
 
 `sim --story within --faults crash --servers N --seconds 6 --seeds 0..4`, on commit 1670847, with

@@ -69,7 +69,7 @@ It verifies every page when it starts, because a damaged key would make a player
 ## Wrong guesses
 
 - The first trials of a failover failed T5, with 194 and 790 logins refused, and we suspected the burst of logins at the store's return. The same trial with no fault in the store refused 259.
-  Three surviving servers with 2,000 direct players were simply at the limit that [admission](../../docs/overload.md#admission) keeps for another crash. Later trials have more room.
+  Three surviving servers with 2,000 direct players were simply at the limit that [admission](../../docs/internals/overload.md#admission) keeps for another crash. Later trials have more room.
 - Those trials showed that the lab did not read back an offline player whose login had begun and never got in. It does now.
 - The first world of five million had one imported player a tick too far on. We had taken the import for plain set-up, but shards changed leader some 280 times during it.
   An import logged its new tick and its state as two entries, and a takeover may keep the first alone, so the repeated import took another tick. They are now one entry, and

@@ -6,7 +6,7 @@
 
 ## How it was measured
 
-Every figure is from [the replay bench](../../docs/lab.md#what-an-input-costs), in lockstep on one core of a busy 32-core EPYC (Zen 5), without a profile-guided build.
+Every figure is from [the replay bench](../../testing/cost/README.md), in lockstep on one core of a busy 32-core EPYC (Zen 5), without a profile-guided build.
 The worker leads 6,000 players in 12 shards and follows 12,000. Its time moved between 600 and 900 ns with the machine's other load, but ratios repeat within about 2%, and at worst 7%.
 Every run is listed. **No real cluster was timed on an idle machine for these changes by themselves.**
 

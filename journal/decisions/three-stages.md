@@ -8,7 +8,7 @@ That is 2.0 floors in the replay, and about 3.5 in a real server, whose frames, 
 
 ## How it was measured
 
-- A *time* is from [the replay bench](../../docs/lab.md#what-an-input-costs), in lockstep on one core of a busy EPYC VM (Zen 5), three times: `record --shards 96 --sessions 18000 --mtu 1460 --warm-ms 6000 --timed-ms 4000`. It is a share of `588d2170`'s, which took 490 to 730 ns, or 2.1 floors. Ratios repeat within about 2%.
+- A *time* is from [the replay bench](../../testing/cost/README.md), in lockstep on one core of a busy EPYC VM (Zen 5), three times: `record --shards 96 --sessions 18000 --mtu 1460 --warm-ms 6000 --timed-ms 4000`. It is a share of `588d2170`'s, which took 490 to 730 ns, or 2.1 floors. Ratios repeat within about 2%.
 - *Instructions* are those of `cargo xtask cost`, for three servers. Valgrind has no AVX-512, so they include the portable cipher.
 - No change below altered the hash of what the worker sends and writes, except where the row says so.
 

@@ -4,7 +4,7 @@
 A model playing a studio found its party's member invisible at 30 m among 100 bots, and a crowd's views dearer than all of movement.
 
 Unless it says otherwise, a figure here is from `crates/view/examples/crowd_cost.rs`: Skyreach's bots, a round trip of 100 ms, 1% loss. Bytes are counts. Times are from a shared machine, one run each, with the versions run side by side.
-[Performance](../../docs/performance.md#views) has the figures of real processes.
+[Performance](../../docs/reference/performance.md#views) has the figures of real processes.
 
 ## What a sighting is coded against
 

@@ -83,7 +83,7 @@ The lab's client now fetches only the baselines that a view names, and its judge
 
 ## The first run of `trials crowd`
 
-One run each, on 32 cores of an AMD EPYC. [Performance](../../docs/performance.md#views) has the small trials. The ack's timing took `crowd-40` from 34.7% to 34.0%.
+One run each, on 32 cores of an AMD EPYC. [Performance](../../docs/reference/performance.md#views) has the small trials. The ack's timing took `crowd-40` from 34.7% to 34.0%.
 
 | Players | Servers, generators, view cores | Views a second | Inputs on time | Inputs that left late | Busy cores: views, the lab's watchers, generators, workers |
 | --- | --- | --- | --- | --- | --- |

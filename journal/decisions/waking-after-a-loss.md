@@ -36,7 +36,7 @@ Remembering every key would let a player grow without bound.
 
 A loss cuts off only the end of an era's history. So a player now keeps, for each era, the receipt of the last command whose key it has forgotten:
 any receipt of that era up to it has survived. Commands that were pending at a new era move away from their receipts, so their keys are kept.
-`/v1/command-outcomes` answers from these, and [the API's guide](../../docs/api.md#commands) gives its two limits.
+`/v1/command-outcomes` answers from these, and [the API's guide](../../docs/reference/api.md#commands) gives its two limits.
 
 ## Two smaller ones
 

@@ -108,7 +108,7 @@ This run had no PostgreSQL and a quarter of the servers, so it does not clear th
 
 ## How the trace was designed
 
-[The guide](../../docs/trace.md) says what it measures.
+[The guide](../../docs/test/trace.md) says what it measures.
 
 | Question | Options | Choice |
 | --- | --- | --- |

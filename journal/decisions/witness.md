@@ -63,7 +63,7 @@ Someone who wrote none of it read every change to code from `0eb512f` to `24fa75
 
 | Found | Shown by | Now |
 | --- | --- | --- |
-| **Shedding starved a player whose address had changed.** A path proof is sent once, straight after the even Input that earned the challenge, so it was odd every time. | A scripted client at 100, 33 or 17 frames a second got no state in the 3.5 s that it was watched. | A proof or a goodbye takes an even number, and [the protocol](../../docs/protocol.md#inputs) says so. The worst wait over 14 frame rates and 12 delays is 0.83 s. |
+| **Shedding starved a player whose address had changed.** A path proof is sent once, straight after the even Input that earned the challenge, so it was odd every time. | A scripted client at 100, 33 or 17 frames a second got no state in the 3.5 s that it was watched. | A proof or a goodbye takes an even number, and [the protocol](../../docs/protocol/protocol.md#inputs) says so. The worst wait over 14 frame rates and 12 delays is 0.83 s. |
 | **The last fit server could find nobody to take its players.** Earlier exiles sat still for as long as it waited for them, or counted on its sibling worker. | `sim --story within --faults cut-from-players --seconds 16 --servers 3`, and 4: each sweep stopped at 20 failures of T3, with pauses up to 4.1 s. | Of seeds 0..1500, none fails with four servers, and one with three (below). |
 | **A stranger could keep a worker from its players** with `/metrics` or `/healthz`: a pass answered every request that had queued. | 1,000 askers queued 2,000 questions in 53 ms. | Askers share an answer, and a worker is asked each question once in 10 ms at most. |
 | The checker excused any command of a cheat's that was answered late. | A doctored session passed. | It is excused only at ticks where a replay with it gives the same state. Seeds 0..5000 are clean. |

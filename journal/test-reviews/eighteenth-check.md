@@ -14,7 +14,7 @@ A reader who wrote none of them read these changes. None has loosened a limit. O
 
 ## The promises
 
-One line of [the promises](../../docs/promises.md#not-promised) had widened an exception from clients of your own to all that take no part in carrying. That is undone, and what it covered is [an open bug](../bugs/older-client-waits.md).
+One line of [the promises](../../docs/concepts/promises.md#not-promised) had widened an exception from clients of your own to all that take no part in carrying. That is undone, and what it covered is [an open bug](../bugs/older-client-waits.md).
 The mends weaken no other line there, or in `SECURITY.md`.
 
 ## Still to be read

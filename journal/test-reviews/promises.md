@@ -77,7 +77,7 @@ A second reader has checked these.
 | A new era has lost nothing of a client's only if it *began* with all the steps that the client had confirmed | A false alarm, in `false-resume` and `whole-site` with `--world` and seed 28206. One confirmed filler was lost, the login's filler gave the same bytes, and the judge objected to the player being told. It now requires that |
 | In `etcd` with an odd seed, a shard may be exposed as `no_coordinator` while a server doubts etcd | The schedule expects that doubt and ends it by `resume`, but first demanded `protected`, which the runbook rules out. With seed 28301 it so gave up, and accepted a needless loss. After `resume` all must still be protected, and T3 holds throughout |
 
-Three rules of W1 changed within an hour of being written, each with [its document](../../docs/world.md):
+Three rules of W1 changed within an hour of being written, each with [its document](../../docs/build/world.md):
 
 | First | Now |
 | --- | --- |
@@ -92,7 +92,7 @@ A calm run had gaps only where a tick's commands and its step overflowed the slo
 | Change | Why |
 | --- | --- |
 | One step in 1,024 and one command in 64 emit four events into three slots | A calm run drops about 200 events again |
-| A missing event is excused only by later ones of the same step or command | Stricter, as [the guide](../../docs/world.md) now is. `9f52cbd2` breaks this rule |
+| A missing event is excused only by later ones of the same step or command | Stricter, as [the guide](../../docs/build/world.md) now is. `9f52cbd2` breaks this rule |
 | A forgery that finds nothing to alter says so, and counts as missed | `false-gap` searched for ever |
 | `figures-stay-away` and `lingering-figure` last longer by the recorder's hiccups, and `false-trailing` picks a rewind that has none | The judge excuses hiccups, so all three were missed on crowded cores. On a single core `false-trailing` still finds no such rewind |
 

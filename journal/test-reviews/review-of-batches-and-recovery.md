@@ -43,7 +43,7 @@ No sample of `6870e8e3`'s data is among the tests. Not read: `crates/net`, place
 
 ## The recovery page
 
-[Recovery](../../docs/recovery.md) was compared with the five pages that it replaced, and with the commands.
+[Recovery](../../docs/recover/recovery.md) was compared with the five pages that it replaced, and with the commands.
 
 | It said | In truth |
 | --- | --- |

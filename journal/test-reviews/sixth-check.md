@@ -38,7 +38,7 @@ Step codes now have a digest, which gives the byte away first. Without the diges
 | 3.800 to 6.069 s | The store is away. No request for this player reaches its leader |
 | 6.358 s | The command is refused, because the store has lost the next read too |
 
-The leader got two requests, and each time it asked the store at once. For a player who is not in memory, [S11 holds again 2 s after the store is back](../../docs/promises.md), which is 8.069 s.
+The leader got two requests, and each time it asked the store at once. For a player who is not in memory, [S11 holds again 2 s after the store is back](../../docs/concepts/promises.md), which is 8.069 s.
 The referee granted that only if a read of this very player had met the outage.
 
 It now also counts from the end of the last outage when the store loses a later read of that player. The seed's trace is the same up to the old failure, and then it passes.

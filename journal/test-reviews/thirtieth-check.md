@@ -36,5 +36,5 @@ A reader who wrote none of it read each change of a test or a judge from `ae9fd8
 
 | Change to the check of the promises | Why |
 | --- | --- |
-| `drain` gives `resume` in one case: all of etcd restarted in that round, the disk was wiped before any other server could use etcd again, and it is still in doubt 10 s later | Seed 29201 demanded recovery with no word there. [The guide](../../docs/etcd.md#vouching) and L3 say that it needs one, and these are two faults. The faults and their timing are unchanged, `resume` must succeed, and it excuses no loss. Waiting for etcd before the wipe would have passed too, but without the race. A second reader found that my first version also excused a doubt that arose only after the wipe. My second asked for a doubt before the wipe, and failed the seed again: 0.1 s after its start etcd does not answer, so nobody doubts it yet. The second reader accepted this third one |
-| In `lingering`, a stop may exit with 4 if that server is wholly cut from one that still leads a shard | Seed 30219 demanded 0 of a server that had not heard a leader for 24 s. [The guide](../../docs/restarting.md#stop-a-server) says that it gives up after 4 s without the shard's leader, and 4 is the cautious answer. No loss is excused, and every other stop must still give 0. A second reader agrees |
+| `drain` gives `resume` in one case: all of etcd restarted in that round, the disk was wiped before any other server could use etcd again, and it is still in doubt 10 s later | Seed 29201 demanded recovery with no word there. [The guide](../../docs/operate/etcd.md#vouching) and L3 say that it needs one, and these are two faults. The faults and their timing are unchanged, `resume` must succeed, and it excuses no loss. Waiting for etcd before the wipe would have passed too, but without the race. A second reader found that my first version also excused a doubt that arose only after the wipe. My second asked for a doubt before the wipe, and failed the seed again: 0.1 s after its start etcd does not answer, so nobody doubts it yet. The second reader accepted this third one |
+| In `lingering`, a stop may exit with 4 if that server is wholly cut from one that still leads a shard | Seed 30219 demanded 0 of a server that had not heard a leader for 24 s. [The guide](../../docs/operate/restarting.md#stop-a-server) says that it gives up after 4 s without the shard's leader, and 4 is the cautious answer. No loss is excused, and every other stop must still give 0. A second reader agrees |

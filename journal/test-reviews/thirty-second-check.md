@@ -31,7 +31,7 @@ Each one's page names a test, or a page that does. These leave a gap:
 
 ## Promises
 
-`docs/promises.md` and `testing/promises/LIST.md` are unchanged.
+`docs/concepts/promises.md` and `testing/promises/LIST.md` are unchanged.
 
 ## Afterwards
 

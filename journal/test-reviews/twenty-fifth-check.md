@@ -35,7 +35,7 @@ The first two changes each narrow what a run can show, slightly and for a sound 
 
 | Change | Was the old one wrong? | Is it as strict as before? |
 | --- | --- | --- |
-| The check's client answers the challenges of the endpoint that sent its route (`671f141`) | Yes. [The protocol](../../docs/protocol.md#by-way-of-a-follower) says so, and the client probed that endpoint only to ignore its challenge | Every limit is the same. It follows the protocol and the project's client: only after 120 ms with no answer and no change of endpoint, and only in the eight clients that take part. It also counts the sender of a login's last Redirect, which it probed already. As with any carrier, that endpoint's States are then judged for all but O1 |
+| The check's client answers the challenges of the endpoint that sent its route (`671f141`) | Yes. [The protocol](../../docs/protocol/protocol.md#by-way-of-a-follower) says so, and the client probed that endpoint only to ignore its challenge | Every limit is the same. It follows the protocol and the project's client: only after 120 ms with no answer and no change of endpoint, and only in the eight clients that take part. It also counts the sender of a login's last Redirect, which it probed already. As with any carrier, that endpoint's States are then judged for all but O1 |
 | Freeing a full disk syncs its directory (`8611f15`) | Yes. A power cut could bring the junk back, so a disk that the schedule took for mended stayed full, and a server rightly exited with 1 | O9 asks the same, and the disk is as full for as long. On ext4 that sync also commits the server's own earlier changes to files' names and sizes, so a later power cut cannot show that one of those lacked a sync. That is only so for a disk that was filled; other power cuts are as before |
 | `adopt_store` and `put_back_old_store` are split out, and `start_load` takes a number (`671f141`) | No | Yes. The same steps come in the same order |
 | Five schedules are new (`671f141`), and `rescue-undone` ends with a merge (`e09a133`) | That one's first form swapped in a copy that lacked the new cluster's writes, and expected it to be believed | They only add. `rescue-undone` still demands `behind` within 10 s, and now `ready` too. `merged-clone` ignores the merge's exit code, and relies on the judge to see a clone's state |

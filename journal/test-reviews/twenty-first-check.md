@@ -14,7 +14,7 @@ A reader who wrote none of them read these changes. None has loosened a limit. T
 
 ## The promises
 
-`docs/promises.md`, `SECURITY.md` and what the guides say of `accept-loss` were compared with their last published text, and that with `9de5545`. Three lines had come to promise less, and are restored:
+`docs/concepts/promises.md`, `SECURITY.md` and what the guides say of `accept-loss` were compared with their last published text, and that with `9de5545`. Three lines had come to promise less, and are restored:
 
 - A client that takes no part in carrying is helped when most of a worker's players are cut off.
 - A client that was paused with its leader is told of the loss.

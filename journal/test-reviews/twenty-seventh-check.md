@@ -11,7 +11,7 @@ It compared the names of all tests too. What is not named under "Laxer" is as st
 | The witness's C1 takes a receipt at an era's first tick if the command has any earlier mark | That mark may lie in the part that a loss undid. A server that called such a command salvaged, and never applied it again, would pass. Nor need the run have a salvage | **A gap, left open.** The old rule refused true receipts too. The lab's checker rebuilds the copy, and the promises' check reads commands from the state (A9), so both would catch it |
 | The lab's T5 does not count a refusal in the read-back | A worker with room that refused returning players only then | Accepted. The promise now ends with the reserve, and the scenario's own logins still count |
 | `rover::a_server_with_another_layout_…` takes `carried` and `earlier` from the answer | Anything in those two lists | Accepted. Its subject is the refusal, and the state and the commands themselves are compared |
-| `a_server_that_players_have_turned_out_comes_back_…` overloads every other server | A server that stays aside while one other is full | Accepted. [The guide](../../docs/overload.md#a-worker-that-fails-alone) now promises no more |
+| `a_server_that_players_have_turned_out_comes_back_…` overloads every other server | A server that stays aside while one other is full | Accepted. [The guide](../../docs/internals/overload.md#a-worker-that-fails-alone) now promises no more |
 | `--uncarried` and its test are gone | Any pause of a client that cannot be carried | Accepted. That promise was withdrawn, with a step in the changelog |
 | The simulator watches short headers' nonces for each worker | Two workers that share a key, an epoch and a tick | Accepted. Each must first send a long header, and those would collide |
 | No lasting fault strikes a zone's last server | Nothing that is promised | Accepted |

@@ -47,8 +47,8 @@ Running all this showed two judges to demand more than the documents promise. Th
 
 | Run | What happened | The judge now |
 | --- | --- | --- |
-| Seed 183 of the new fault `deposed-survivor` broke S1 | A player's first client had seen only its spawn. A second was told of the loss, and confirmed the new era. The first then came back, and was not told. [The protocol](../../docs/protocol.md) ends the flag at that confirmation | It excuses a client that has adopted only tick 0, if another client of that player has been told. The seed stays in the test |
-| The witness's `i-stop-all-one-liar`, seed 1799419684, broke C1 | A command was applied once, and asked for again after `accept-loss`. The second receipt had the new era's first tick, [as documented](../../docs/api.md), where no command is ever marked | Such a receipt needs a mark in an earlier era, and none since |
+| Seed 183 of the new fault `deposed-survivor` broke S1 | A player's first client had seen only its spawn. A second was told of the loss, and confirmed the new era. The first then came back, and was not told. [The protocol](../../docs/protocol/protocol.md) ends the flag at that confirmation | It excuses a client that has adopted only tick 0, if another client of that player has been told. The seed stays in the test |
+| The witness's `i-stop-all-one-liar`, seed 1799419684, broke C1 | A command was applied once, and asked for again after `accept-loss`. The second receipt had the new era's first tick, [as documented](../../docs/reference/api.md), where no command is ever marked | Such a receipt needs a mark in an earlier era, and none since |
 
 The third is not mended. At `535b343a`, 1,500 fresh seeds passed, but 1 of 1,000 with `--faults deposed-survivor` broke S10: seed 8200347.
 A second loss ended the salvaged era before anybody saw a state of it, so `was_salvaged` had no state to reach. The servers had rightly given the commands that era's first tick.

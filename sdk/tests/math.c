@@ -1,4 +1,4 @@
-// Prints a hash of the results of each function that docs/floats.md allows. Like a physics library,
+// Prints a hash of the results of each function that docs/build/floats.md allows. Like a physics library,
 // it does not include surefoot.h.
 
 #include <math.h>

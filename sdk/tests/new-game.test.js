@@ -74,7 +74,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
 
   await t.test("the tutorial's edit fails the game's test, which names the limit", async (t) => {
     t.after(() => edit(() => original));
-    const [, sound, faulty] = readFileSync(join(root, 'docs/tutorial.md'), 'utf8').match(/change `(.+?)` to `(.+?)` and run it again/);
+    const [, sound, faulty] = readFileSync(join(root, 'docs/start/tutorial.md'), 'utf8').match(/change `(.+?)` to `(.+?)` and run it again/);
     edit((source) => source.replace(sound, faulty));
     await assert.rejects(sh('cargo test --lib', { cwd: game, env }), /steps after tick.*speed: from/s);
   });
@@ -90,7 +90,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
   });
 
   await t.test('a player stays where it was through the patches of the guide, and a change between two runs', async (t) => {
-    const guide = readFileSync(join(root, 'docs/patching.md'), 'utf8');
+    const guide = readFileSync(join(root, 'docs/operate/patching.md'), 'utf8');
     const [oldLayout, forwards, back] = Array.from(guide.matchAll(/```rust\n([^`]+)```/g), ([, code]) => code);
     const raise = (source, version, migrate) => source.replace('VERSION: u32 = 1;', () => `VERSION: u32 = ${version};\n${migrate}`);
     const { page, reach, session } = await joinIn(await openTab(t, browser), cluster);

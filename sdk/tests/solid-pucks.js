@@ -12,7 +12,7 @@ export function addContact(game) {
   const originals = files.map((file) => readFileSync(file, 'utf8'));
   const write = (sources) => files.forEach((file, at) => writeFileSync(file, sources[at]));
   let sources = originals;
-  for (const [, diff] of readFileSync(join(root, 'docs/tutorial.md'), 'utf8').matchAll(/```diff\n([^`]+)\n```/g)) {
+  for (const [, diff] of readFileSync(join(root, 'docs/start/tutorial.md'), 'utf8').matchAll(/```diff\n([^`]+)\n```/g)) {
     const without = (sign) => diff.split('\n').filter((line) => line[0] !== sign).map((line) => line.slice(1)).join('\n');
     assert.equal(sources.join().split(without('+')).length, 2, `this edit applies in one place:\n${diff}`);
     sources = sources.map((source) => source.replace(without('+'), () => without('-')));

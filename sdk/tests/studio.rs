@@ -29,6 +29,21 @@ pub fn root() -> &'static Path {
     above.find(|directory| directory.join("Cargo.lock").exists()).unwrap()
 }
 
+/// Where Cargo has put the programs, such as `target/debug`.
+pub fn programs() -> PathBuf {
+    let this = std::env::current_exe().unwrap();
+    this.ancestors().find(|directory| directory.join("build").is_dir()).unwrap().into()
+}
+
+/// A C library of a package that the test depends on. Cargo leaves one for each set of features,
+/// and tells a test of none, so this takes the newest.
+pub fn library(package: &str, extension: &str) -> PathBuf {
+    let name = format!("out/lib{}.{extension}", package.replace('-', "_"));
+    let builds = std::fs::read_dir(programs().join("build").join(package)).unwrap();
+    let files = builds.map(|build| build.unwrap().path().join(&name)).filter(|it| it.exists());
+    files.max_by_key(|it| it.metadata().unwrap().modified().unwrap()).unwrap()
+}
+
 /// Runs a command that must exit with `code`, and gives all that it printed.
 pub fn run(command: &mut Command, code: i32) -> String {
     let Output { status, stdout, stderr } = command.current_dir(root()).output().unwrap();

@@ -1,4 +1,4 @@
-"""Schedules that patch the game under its players, as docs/patching.md says. players/tally.h has the versions."""
+"""Schedules that patch the game under its players, as docs/operate/patching.md says. players/tally.h has the versions."""
 
 import os
 import subprocess

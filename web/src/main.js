@@ -39,6 +39,25 @@ function drawIdNearTheOrigin(world) {
   }
 }
 
+/** Shows the owner. A client cannot know why no state comes, so the page then asks the cluster. */
+async function watchShard(session, hud) {
+  for (;;) {
+    const tick = client.latest.confirmed?.tick;
+    await new Promise((resolve) => setTimeout(resolve, LOCATE_EVERY_MS));
+    const isHeldUp = () => client.latest.confirmed?.tick === tick;
+    if (!isHeldUp()) setTrouble('stall');
+    try {
+      const location = await backend.locate(session);
+      hud.showLocation(location);
+      const { because } = isHeldUp() ? await backend.health(location.shard) : {};
+      const detail = `Nothing that you do is saved: ${because}. \`surefoot status\` says how to go on.`;
+      setTrouble('stall', because && `Shard ${location.shard}, which has your player, is stalled`, detail);
+    } catch {
+      // No server answers just now, and what was last said still stands.
+    }
+  }
+}
+
 async function main() {
   const { world_seed, local } = await ticket(sessionStorage.session ?? drawId());
   const world = await World.load({ game: GAME, seed: world_seed });
@@ -51,7 +70,7 @@ async function main() {
   const controls = new Controls($('view'), (input) => client.steer(input));
   const hud = new Hud(client);
   wireTools({ session, client, controls }, local);
-  setInterval(() => backend.locate(session).then(hud.showLocation, () => {}), LOCATE_EVERY_MS);
+  watchShard(session, hud);
   toast('Welcome to Skyreach', 'Run into a swirling column, then jump and hold Space to ride it up to the islands.');
 
   stage.everyFrame((seconds) => {

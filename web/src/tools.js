@@ -48,17 +48,23 @@ async function hack({ client }) {
 
 async function kill({ session, client }) {
   toast('Killing your server…', 'If the last one is not back yet, this waits for it.');
+  const killed = await backend.killOwner(session);
+  // The backend may have waited for many seconds, and what happened meanwhile is not the kill's doing.
   const before = client.latest;
   client.longestPauseMs = 0;
-  const killed = await backend.killOwner(session);
   toast(`Killed server ${killed} with SIGKILL`, 'Keep moving.');
   const deadline = performance.now() + TAKEOVER_WITHIN_MS;
-  let owner;
-  do {
+  const wait = async () => {
     if (performance.now() > deadline) await demandPlay(client);
     await sleep(100);
+  };
+  let owner;
+  do {
+    await wait();
     ({ owner } = await backend.locate(session));
-  } while (!owner || owner.server === killed || client.latest.epoch === before.epoch || client.latest.status !== 'playing');
+  } while (!owner || owner.server === killed);
+  const { tick } = client.latest.confirmed;
+  while (client.latest.confirmed.tick === tick || client.latest.status !== 'playing') await wait();
   const corrections = client.latest.corrections - before.corrections;
   toast(
     `Server ${killed} is dead. Server ${owner.server} took over`,

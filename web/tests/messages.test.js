@@ -1,12 +1,14 @@
 // What the demo's page tells its visitor must be true, and stay for as long as it holds.
 
 import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 
 import { distance } from '../src/geometry.js';
+import { built } from './built.js';
 import { openTab, startBrowser, startCluster, until, UP } from './rig.js';
 
 let browser;
@@ -60,6 +62,50 @@ test('with two servers, Kill says that it takes three', async (t) => {
   const page = await playing(t, await up(t, ['--servers', '2']));
   await page.keyboard.press('Digit4');
   await says(page, 'it takes 3 servers');
+});
+
+test("a kill's message counts no pause and no correction from before the kill", async (t) => {
+  const cluster = await up(t);
+  const page = await playing(t, cluster);
+  const latest = () => page.evaluate(async () => (await import('./src/main.js')).client.latest);
+  const setLoss = (loss) => page.evaluate(async (loss) => (await import('./src/main.js')).client.degradeLink({ lagMs: 0, loss }), loss);
+  // The backend holds a kill back like this while the last one is being repaired.
+  let held;
+  await page.route('**/kill-owner', (it) => (held = it));
+  await page.keyboard.press('Digit4');
+  const kill = await until('the page asks for the kill', () => held);
+  await page.keyboard.press('Digit2');
+  await until('the knock has corrected it', async () => (await latest()).corrections > 0);
+  await setLoss(1);
+  await page.waitForTimeout(2500);
+  await setLoss(0);
+  const { tick } = (await latest()).predicted;
+  await until('it has caught up', async () => (await saved(page)).tick > tick + 300);
+  await cluster.whole();
+  await kill.continue();
+  await says(page, 'took over');
+  const [, pauseMs, corrections] = (await page.textContent('#toast')).match(/paused for (\d+) ms, with (\d+) corr/).map(Number);
+  assert.ok(pauseMs > 0 && pauseMs < 2000, `${pauseMs} ms`);
+  assert.equal(corrections, 0);
+});
+
+test('a player whose shard is stalled is told why, until it plays again', async (t) => {
+  const cluster = await up(t);
+  await cluster.whole();
+  const page = await playing(t, cluster);
+  const servers = execFileSync('pgrep', ['--parent', `${cluster.pid}`, '--full', ' serve '], { encoding: 'utf8' });
+  for (const pid of servers.trim().split('\n')) process.kill(Number(pid), 'SIGKILL');
+  await says(page, 'is stalled');
+  const shard = Number((await page.textContent('#toast')).match(/Shard (\d+)/)[1]);
+  assert.match(await page.textContent('#owner'), new RegExp(`shard ${shard}$`));
+  await until("the reason is the cluster's", async () => {
+    const { status } = await (await fetch(`${cluster.url}dashboard/figures`)).json();
+    return (await page.textContent('#toast')).includes(status?.shards[shard].health.because);
+  });
+  const env = { SUREFOOT_CLUSTER: cluster.servers().join(), SUREFOOT_SECRETS: join(cluster.dir, 'secrets.toml') };
+  execFileSync(built('surefoot'), ['accept-loss', '--yes'], { env });
+  await hasStatus(page, 'playing');
+  await page.locator('#toast').getByText('is stalled').waitFor({ state: 'hidden' });
 });
 
 test('the reason for a failed start stays, and that for a wait goes when the wait ends', async (t) => {

@@ -16,6 +16,7 @@ const VIEWS: [(&str, &str); 2] =
 pub fn play(shell: &Shell, game: Game, up_flags: &[String]) -> Result<()> {
     let (package, server, bots) = match game {
         Game::Skyreach => ("skyreach-bin", "surefoot", "400"),
+        Game::SolidSkyreach => ("solid-skyreach-bin", "solid-skyreach", "400"),
         Game::Hockey => ("hockey-bin", "hockey", "20"),
     };
     eprintln!("Building the server. The first time takes a few minutes.");

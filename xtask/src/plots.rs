@@ -1,4 +1,4 @@
-//! `cargo xtask plots`: draws the plots of the README, docs/performance.md and reports/many-machines.md.
+//! `cargo xtask plots`: draws the plots of the README, docs/reference/performance.md and reports/many-machines.md.
 
 use std::path::Path;
 

@@ -79,7 +79,7 @@ const WINDOWS: &str = concat!(
     r#"cc sdk/tests/math.c -lm -o $SDK/math
     $SDK/math > $SDK/math.txt
     library=$SDK/x86_64-pc-windows-gnu/x86_64-pc-windows-gnu/release/libsurefoot_c.a
-    for first in -O0 -O2 "-u fma -u fmaf $library -lntdll -lws2_32 -luserenv -ldbghelp -lbcrypt"; do
+    for first in -O0 -O2 "-u fma -u fmaf $library -lntdll -lws2_32 -luserenv -ldbghelp -lbcrypt -lsynchronization"; do
         x86_64-w64-mingw32-gcc $first -Isdk/c/include sdk/tests/math.c sdk/examples/rover.c \
             -x c sdk/c/include/surefoot.h -o $SDK/math.exe
         wine $SDK/math.exe | diff --strip-trailing-cr $SDK/math.txt -

@@ -1,8 +1,10 @@
 //! `cargo xtask test`: builds and lints everything at once, then runs the tests from one pool.
 //!
-//! Many tests hold real servers to limits of real time, so none starts while a compiler runs.
+//! Many tests hold real servers to limits of real time, so none of those starts while a compiler runs.
+//! Tests on a simulated clock cannot mind, and take up the cores that the last builds leave idle.
 //! `.config/nextest.toml` says how they share the cores.
 
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::Instant;
 
@@ -15,14 +17,19 @@ use crate::{sdk, tools, web};
 /// Every build of the workspace selects this, so that all have the same features and share their work.
 const WORKSPACE: &str = "--workspace --features xtask/scripts";
 
+/// A group of `.config/nextest.toml`.
+const SIMULATED: &str = "group(simulated)";
+
+/// What any test needs.
+const FIRST_BUILDS: [(&str, &str); 2] = [
+    ("workspace", "cargo build $WORKSPACE --all-targets"),
+    ("cargo-nextest", tools::INSTALL_NEXTEST),
+];
+const DOC_TESTS: (&str, &str) = ("examples in the API docs", "cargo test $WORKSPACE --doc");
+
 /// Steps that need only Rust and a C compiler, the longest first. Cargo locks a target directory,
 /// so those that would wait for each other have their own in `$SDK`.
-const BUILDS: [(&str, &str); 6] = [
-    (
-        "workspace, and examples in the API docs",
-        "cargo build $WORKSPACE --all-targets
-         cargo test $WORKSPACE --doc",
-    ),
+const BUILDS: [(&str, &str); 4] = [
     ("release server", "cargo build --release --package skyreach-bin --bin surefoot"),
     (
         "clippy and API docs",
@@ -30,7 +37,6 @@ const BUILDS: [(&str, &str); 6] = [
          cargo clippy $WORKSPACE --all-targets -- --deny warnings
          RUSTDOCFLAGS=--deny=warnings cargo doc --workspace --lib --no-deps --all-features",
     ),
-    ("cargo-nextest", tools::INSTALL_NEXTEST),
     ("cargo-deny", tools::INSTALL_DENY),
     ("format", "cargo fmt --all --check"),
 ];
@@ -56,7 +62,12 @@ const CHECKS: [(&str, &str); 3] = [
 ];
 
 /// Tests that fail for want of a privilege: nextest's filter, what they need, and a test for it.
-const PRIVILEGED: [(&str, &str, &str); 5] = [
+const PRIVILEGED: [(&str, &str, &str); 6] = [
+    (
+        "binary_id(xtask::promises)",
+        "root and Go 1.23",
+        "test $(id -u) = 0 && go -C testing/promises/players list",
+    ),
     ("binary_id(xtask::reproductions)", "root", "test $(id -u) = 0"),
     (
         "package(surefoot-net) & (binary(xdp) | binary(drivers) | test(/^xdp::/))",
@@ -89,24 +100,30 @@ pub fn run(shell: &Shell, args: &Args) -> Result<ExitCode> {
     let _studio = sdk::set_up_environment(shell)?;
     shell.set_var("WORKSPACE", WORKSPACE);
     let steps = Steps::new(shell)?;
-    build(shell, &steps)?;
+    let filter = leave_out_privileged(shell, &args.filter);
+    let simulated = Pool::new(shell, &steps, "simulated", &format!("({filter}) & {SIMULATED}"));
+    let timed = Pool::new(shell, &steps, "timed", &format!("({filter}) - {SIMULATED}"));
+    let simulated = build(shell, &steps, simulated)?;
     steps.run_together(vec![Step::new(shell, ("licences", tools::CHECK_LICENCES))]);
     // Otherwise a server's first `fsync` may wait while the builds' gigabytes are written out.
     cmd!(shell, "sync").quiet().run()?;
     let built = started.elapsed().as_secs();
 
-    let report = steps.logs.join("junit.xml");
+    let outcomes = [simulated, timed.run()?];
     let (logs, mut tally) = (steps.logs.clone(), steps.finish());
-    let nextest_passed = run_pool(shell, &args.filter)?;
-    let (tests, failures) = match shell.copy_file(NEXTEST_REPORT, &report) {
-        Ok(()) => read_report(&shell.read_file(&report)?)?,
-        Err(_) => (0, 0),
-    };
-    if !nextest_passed && failures == 0 {
+    if outcomes.iter().any(|it| !it.is_content && it.failures == 0) {
         tally.failed.push("nextest");
     }
+    let (tests, failures) =
+        outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.tests, sum.1 + it.failures));
+    if tests == 0 {
+        tally.failed.push("finding a test that matches the filter");
+    }
     let (all, logs) = (started.elapsed().as_secs(), logs.display());
-    println!("\nBuilding took {built} s, and testing {} s. All output is in {logs}.", all - built);
+    println!(
+        "\nBuilding and simulating took {built} s, and the other tests {} s. All output is in {logs}.",
+        all - built
+    );
     tally.failed.iter().for_each(|name| println!("This step failed: {name}"));
     let failed = failures + tally.failed.len() as u64;
     println!("{} passed, {failed} failed", tally.tests_passed + tests - failures);
@@ -114,27 +131,30 @@ pub fn run(shell: &Shell, args: &Args) -> Result<ExitCode> {
 }
 
 /// The system's packages are installed meanwhile, in the foreground, where `sudo` can ask.
-fn build(shell: &Shell, steps: &Steps) -> Result<()> {
-    let prepare = |lists: [&[(&'static str, &str)]; 2]| {
+fn build(shell: &Shell, steps: &Steps, simulated: Pool) -> Result<Outcome> {
+    let prepare = |lists: &[&[(&'static str, &str)]]| {
         Vec::from_iter(lists.concat().into_iter().map(|step| Step::new(shell, step)))
     };
     eprintln!("Building everything. The first time takes some minutes.");
     std::thread::scope(|scope| {
-        let early = prepare([&BUILDS, &sdk::BUILDS]);
+        let (first, doc_tests) = (prepare(&[&FIRST_BUILDS]), prepare(&[&[DOC_TESTS]]));
+        let simulating = scope.spawn(|| {
+            steps.run_together(first);
+            scope.spawn(|| steps.run_together(doc_tests));
+            simulated.run()
+        });
+        let early = prepare(&[&BUILDS, &sdk::BUILDS]);
         scope.spawn(|| steps.run_together(early));
         tools::install_system_parts(shell)?;
-        let late = prepare([&sdk::BUILDS_WITH_PACKAGES, &CHECKS]);
+        let late = prepare(&[&sdk::BUILDS_WITH_PACKAGES, &CHECKS]);
         scope.spawn(|| steps.run_together(late));
         let _quiet = shell.push_env("CARGO_TERM_QUIET", "true");
-        web::build(shell)
+        web::build(shell)?;
+        simulating.join().expect("running nextest does not panic")
     })
 }
 
-/// Nextest writes here wherever Cargo's target directory is.
-const NEXTEST_REPORT: &str = "target/nextest/default/junit.xml";
-
-/// Returns whether nextest was content.
-fn run_pool(shell: &Shell, filter: &str) -> Result<bool> {
+fn leave_out_privileged(shell: &Shell, filter: &str) -> String {
     let mut filter = format!("({filter})");
     for (tests, need, has_it) in PRIVILEGED {
         if !tools::passes(shell, has_it) {
@@ -142,9 +162,46 @@ fn run_pool(shell: &Shell, filter: &str) -> Result<bool> {
             filter += &format!(" - ({tests})");
         }
     }
-    shell.remove_path(NEXTEST_REPORT)?;
-    let nextest = cmd!(shell, "cargo nextest run --status-level slow --filterset {filter}");
-    Ok(Command::from(nextest.args(WORKSPACE.split(' '))).status()?.success())
+    filter
+}
+
+/// One run of nextest.
+struct Pool {
+    nextest: Command,
+    /// Where nextest writes its report, wherever Cargo's target directory is, and where that is kept.
+    written: PathBuf,
+    kept: PathBuf,
+}
+
+struct Outcome {
+    is_content: bool,
+    tests: u64,
+    failures: u64,
+}
+
+impl Pool {
+    fn new(shell: &Shell, steps: &Steps, name: &str, filter: &str) -> Pool {
+        let nextest = cmd!(
+            shell,
+            "cargo nextest run --status-level slow --no-tests pass --filterset {filter}"
+        );
+        Pool {
+            nextest: nextest.args(WORKSPACE.split(' ')).into(),
+            written: shell.current_dir().join("target/nextest/default/junit.xml"),
+            kept: steps.logs.join(format!("{name}.xml")),
+        }
+    }
+
+    fn run(mut self) -> Result<Outcome> {
+        let shell = Shell::new()?;
+        shell.remove_path(&self.written)?;
+        let is_content = self.nextest.status()?.success();
+        let (tests, failures) = match shell.copy_file(&self.written, &self.kept) {
+            Ok(()) => read_report(&shell.read_file(&self.kept)?)?,
+            Err(_) => (0, 0),
+        };
+        Ok(Outcome { is_content, tests, failures })
+    }
 }
 
 /// Shows the tests' remarks, and returns how many tests ran and how many of them failed.

@@ -1,4 +1,4 @@
-//! Building the games' pages, with whichever tools this machine can get, and testing them.
+//! Building the games' pages, and testing them.
 
 use std::path::{Path, PathBuf};
 
@@ -8,8 +8,6 @@ use xshell::{Shell, cmd};
 use crate::tools::{HAS_CHROMIUM, install_missing, install_packages, passes};
 
 const WASM: &str = "wasm32-unknown-unknown";
-/// Where Debian's `rust-web-src` puts the standard library.
-const DEBIAN_SOURCE: &str = "/usr/lib/rustlib/src/rust/library";
 
 pub fn target_dir(shell: &Shell) -> PathBuf {
     shell.current_dir().join(shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
@@ -20,6 +18,8 @@ pub fn target_dir(shell: &Shell) -> PathBuf {
 pub enum Game {
     /// Run and glide among floating islands.
     Skyreach,
+    /// The same, but players block each other.
+    SolidSkyreach,
     /// Block, push, shove and carry each other.
     Hockey,
 }
@@ -29,26 +29,37 @@ impl Game {
     pub fn page(self) -> &'static str {
         match self {
             Game::Skyreach => "web",
+            Game::SolidSkyreach => "games/skyreach/solid/page",
             Game::Hockey => "games/hockey/web",
         }
     }
 
-    fn wasm_package(self) -> &'static str {
+    /// Its package, and any flags for cargo.
+    fn wasm_package(self) -> (&'static str, Option<&'static str>) {
         match self {
-            Game::Skyreach => "skyreach-wasm",
-            Game::Hockey => "hockey-client",
+            Game::Skyreach => ("skyreach-wasm", None),
+            Game::SolidSkyreach => ("skyreach-wasm", Some("--features=solid")),
+            Game::Hockey => ("hockey-client", None),
         }
     }
 }
 
 /// Builds every page.
 pub fn build(shell: &Shell) -> Result<()> {
-    [Game::Skyreach, Game::Hockey].into_iter().try_for_each(|game| build_page(shell, game))
+    [Game::SolidSkyreach, Game::Skyreach, Game::Hockey]
+        .into_iter()
+        .try_for_each(|game| build_page(shell, game))
 }
 
 /// Fills a page's `node_modules`, and builds its `game.wasm`.
 pub fn build_page(shell: &Shell, game: Game) -> Result<()> {
-    install_modules(shell, game.page()).context("it needs Node, for its modules")?;
+    let sources = if matches!(game, Game::SolidSkyreach) { Game::Skyreach } else { game }.page();
+    install_modules(shell, sources).context("it needs Node, for its modules")?;
+    if sources != game.page() {
+        let (page, sources) = (shell.create_dir(game.page())?, shell.current_dir().join(sources));
+        let files = ["index.html", "style.css", "src", "node_modules"].map(|it| sources.join(it));
+        cmd!(shell, "ln --symbolic --relative --force {files...} {page}").run()?;
+    }
     let wasm = compile(shell, game.wasm_package()).context("it needs Rust's wasm32 target")?;
     Ok(shell.copy_file(wasm, Path::new(game.page()).join("game.wasm"))?)
 }
@@ -78,31 +89,10 @@ fn install_modules(shell: &Shell, page: &str) -> Result<()> {
 }
 
 /// Returns the file that it built.
-fn compile(shell: &Shell, package: &str) -> Result<PathBuf> {
-    let build = ["build", "--release", "--package", package, "--target", WASM];
-    let has_target = format!("test -d \"$(rustc --print target-libdir --target {WASM})\"");
-    let mut dir = target_dir(shell);
-    if passes(shell, &has_target) || cmd!(shell, "rustup target add {WASM}").run().is_ok() {
-        cmd!(shell, "cargo {build...}").run()?;
-    } else {
-        eprintln!("rustup cannot add {WASM}. Building it from Debian's source of Rust instead.");
-        dir.push("debian");
-        compile_with_debian(shell, &build, &dir)?;
+fn compile(shell: &Shell, (package, flags): (&str, Option<&str>)) -> Result<PathBuf> {
+    if !passes(shell, &format!("test -d \"$(rustc --print target-libdir --target {WASM})\"")) {
+        cmd!(shell, "rustup target add {WASM}").run()?;
     }
-    Ok(dir.join(WASM).join(format!("release/{}.wasm", package.replace('-', "_"))))
-}
-
-/// Debian ships a recent compiler and the standard library's source, but no wasm build of it.
-fn compile_with_debian(shell: &Shell, build: &[&str], dir: &Path) -> Result<()> {
-    if !passes(shell, "dpkg -s rustc-web cargo-web rust-web-src") {
-        install_packages(shell, &["rustc-web", "cargo-web", "rust-web-src"])?;
-    }
-    let libraries = PathBuf::from(cmd!(shell, "rustc --print target-libdir").read()?);
-    cmd!(shell, "/usr/bin/cargo {build...} --target-dir {dir} -Zbuild-std=std,panic_abort")
-        .env("RUSTC", "/usr/bin/rustc")
-        .env("RUSTC_BOOTSTRAP", "1")
-        .env("__CARGO_TESTS_ONLY_SRC_ROOT", DEBIAN_SOURCE)
-        .env("CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER", libraries.join("../bin/rust-lld"))
-        .run()?;
-    Ok(())
+    cmd!(shell, "cargo build --release --package {package} {flags...} --target {WASM}").run()?;
+    Ok(target_dir(shell).join(WASM).join(format!("release/{}.wasm", package.replace('-', "_"))))
 }

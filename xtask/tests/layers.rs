@@ -28,7 +28,7 @@ const NODE_LAYERS: &[&str] = &[
 ];
 
 const SERVER_LAYERS: &[&str] =
-    &["config", "process", "worker", "game", "founding", "hub facts", "http", "start"];
+    &["config", "process", "worker", "game", "founding", "hub", "facts", "http", "start"];
 
 /// All that serving players may know of replication.
 const SERVE_MAY_USE: &[&str] = &["replica::commit", "replica::local", "replica::replay"];
@@ -124,10 +124,6 @@ fn no_files_import_each_other_in_a_cycle() {
 
 fn assert_has_no_cycle(package: &str) {
     let mut left = imports(package);
-    if package == SERVER {
-        // The facts' keeper and the hub hold each other.
-        left.retain(|module, _| !module.starts_with("facts"));
-    }
     while let Some(leaf) = left.keys().find(|it| left[*it].iter().all(|to| !left.contains_key(to)))
     {
         left.remove(&leaf.clone());

@@ -27,20 +27,15 @@ fn root() -> &'static Path {
 
 fn run(script: &Path) -> Result<Outcome, Failed> {
     let (shell, test) = (Shell::new()?, std::env::current_exe()?);
-    let (dir, programs) = (shell.create_temp_dir()?, test.ancestors().nth(2).unwrap());
+    let programs = test.ancestors().find(|it| it.join("build").is_dir()).unwrap();
+    let dir = shell.create_temp_dir()?;
     // PostgreSQL runs as another user.
     fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o1777))?;
     shell.change_dir(dir.path());
     shell.set_var("TMPDIR", dir.path());
-    shell.set_var("SUREFOOT_CHECKOUT", root());
-    // `cargo xtask test` has built the packages there, and removes it at the end.
-    if let Some(studio) = shell.var_os("STUDIO").map(PathBuf::from) {
-        shell.set_var("SUREFOOT_PACKAGES", studio.join("surefoot-sdk"));
-        shell.set_var("STUDIO_DIR", studio.join("glider"));
-    }
     let limit = ["--foreground", "--signal=INT", "--kill-after=10", TIME_LIMIT];
     let python = cmd!(shell, "timeout {limit...} python3 -B {script} {programs}");
-    let mut python = Command::from(python.env_remove("CARGO_TARGET_DIR"));
+    let mut python = Command::from(python);
     let errors = dir.path().join("errors");
     let ended = python.stderr(fs::File::create(&errors)?).status()?;
     let errors = String::from_utf8_lossy(&fs::read(errors)?).into_owned();
@@ -88,8 +83,8 @@ fn page_of(script: &Path) -> PathBuf {
 }
 
 fn trial(script: PathBuf) -> Trial {
-    let (bug, folder) = (bug_of(&script), script.parent().unwrap().file_name().unwrap());
-    Trial::test(format!("{}::{bug}", folder.display()), move || {
+    let bug = bug_of(&script);
+    Trial::test(bug.clone(), move || {
         let page = fs::read_to_string(page_of(&script))?;
         let is_mended = page.split("\n\n").nth(1).is_some_and(|it| it.starts_with("Mended"));
         if is_mended { expect_right(&script) } else { expect_bug(&bug, &script) }
@@ -98,7 +93,7 @@ fn trial(script: PathBuf) -> Trial {
 
 fn main() -> ExitCode {
     let files = ignore::Walk::new(root().join("testing/reproductions"));
-    // The name of a module, such as a kit, cannot have a hyphen.
+    // The name of a module, such as the kit, cannot have a hyphen.
     let is_script =
         |it: &PathBuf| it.extension() == Some("py".as_ref()) && bug_of(it).contains('-');
     let scripts = Vec::from_iter(files.map(|it| it.unwrap().into_path()).filter(is_script));

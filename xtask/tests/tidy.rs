@@ -95,7 +95,7 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_know
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
     let (known, index) = (read("docs/known-issues.md"), read("journal/bugs/README.md"));
     let sources = String::from_iter(files("rs").into_iter().map(|(_, text)| text));
-    let (scripts, readme) = (files("py"), read("README.md"));
+    let scripts = files("py");
     for (path, text) in files("md") {
         let bug = path.file_stem().unwrap().to_str().unwrap();
         if !path.starts_with(root().join("journal/bugs")) || bug == "README" {
@@ -110,8 +110,18 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_know
         let has_script = is_open && scripts.iter().any(|it| it.0.ends_with(format!("{bug}.py")));
         let is_marked = marks.iter().any(|it| sources.contains(it));
         assert_eq!(is_marked || has_script, is_open, "a failing test of {bug}");
-        let is_named = known_issues(&readme).contains(&format!("`{bug}`"));
-        assert_eq!(is_named, is_open, "{bug} in the README");
+    }
+}
+
+#[test]
+fn the_readme_counts_the_open_bugs_and_names_the_worst_two() {
+    let read = |path| fs::read_to_string(root().join(path)).unwrap();
+    let (known, readme) = (read("docs/known-issues.md"), read("README.md"));
+    let rows = known.lines().filter_map(|it| it.strip_prefix("| [`")?.split('`').next());
+    let (open, section) = (Vec::from_iter(rows), known_issues(&readme));
+    assert!(section.contains(&format!("[{} bugs are open]", open.len())), "{}", open.len());
+    for bug in &open[..2] {
+        assert!(section.contains(&format!("`{bug}`")), "{bug} in the README");
     }
 }
 
@@ -175,11 +185,11 @@ fn every_planted_bug_still_applies() {
 #[test]
 fn the_page_on_overload_lists_every_constant_as_it_is() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
-    let (code, page) = (read("crates/node/src/tuning.rs"), read("docs/overload.md"));
+    let (code, page) = (read("crates/node/src/tuning.rs"), read("docs/internals/overload.md"));
     for line in code.lines().filter_map(|line| line.strip_prefix("pub const ")) {
         let (name, value) = (line.split(':').next().unwrap(), line.rsplit("= ").next().unwrap());
         let number = value.trim_start_matches("ms(").split([' ', ')', ';']).next().unwrap();
         let row = format!("| `{name}` | {} ", number.replace('_', ","));
-        assert!(page.contains(&row), "docs/overload.md has no row that begins {row}");
+        assert!(page.contains(&row), "docs/internals/overload.md has no row that begins {row}");
     }
 }

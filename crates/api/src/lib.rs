@@ -43,8 +43,9 @@ pub use self::status::{
 pub use self::store::{StoreLoss, StoreStatus};
 pub use self::trace::{Trace, TraceQuery, TracedInput};
 pub use self::world::{
-    BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Event, Events, EventsImport, EventsRequest,
-    Fact, FactChanges, FactCondition, FactRequest, FactsAfter, Gap, Now, UnreadEvents,
+    BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Event, Events, EventsImport, EventsImported,
+    EventsRequest, Fact, FactChanges, FactCondition, FactRequest, FactsAfter, Gap, Now,
+    UnreadEvents,
 };
 
 /// The most sessions or players that one request may name.

@@ -210,6 +210,13 @@ pub struct EventsImport {
     pub era: Era,
 }
 
+/// What a shard has made of exported events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EventsImported {
+    /// How many it has not taken, because the backend may have read later events of their players.
+    pub left_out: u32,
+}
+
 /// Events of one shard that the backend will never be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Gap {

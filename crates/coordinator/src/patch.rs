@@ -9,7 +9,7 @@ use surefoot_types::map::{Cluster, ReleaseMark};
 
 use crate::Coordinator;
 use crate::keys::{ADMITTED, ADOPTED, BUILD, CLUSTER};
-use crate::records::write;
+use crate::kv::write;
 
 /// What the key `cluster` holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

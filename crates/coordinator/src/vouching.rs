@@ -13,7 +13,7 @@ use surefoot_types::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::keys::{ANSWER, QUESTION};
-use crate::records::write;
+use crate::kv::write;
 use crate::roll_call::{Doubt, Post, RollCall, StoreCheck, in_new_era};
 use crate::{Coordinator, Entry, Record, Versions};
 

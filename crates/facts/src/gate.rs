@@ -38,6 +38,8 @@ pub(crate) struct Gate {
     pub marked: u64,
     /// Every log of this term is confirmed up to this position.
     pub confirmed: Tip,
+    /// Whether the workers have been told not to wait for their first facts.
+    pub has_given_up: bool,
     /// Of the last facts that have passed.
     position: u64,
     /// The indexes that a worker may still use. To free one after a large change takes milliseconds,

@@ -13,7 +13,7 @@ use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::map::ServerId;
 use surefoot_types::store::Run;
 
-use crate::keeper::POLL_EVERY;
+use crate::turns::POLL_EVERY;
 use crate::{Answer, Holds, Host, Message, Refusal, Service};
 
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);

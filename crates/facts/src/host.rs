@@ -139,8 +139,8 @@ pub trait Host {
     ) -> Result<Vec<Result<Vec<u8>, String>>>;
     /// It rises whenever a stored fact that could not be migrated is worth another try.
     fn releases(&self) -> u64;
-    /// Gives the workers these facts.
-    fn publish(&self, facts: Arc<Facts>);
+    /// Gives the workers these facts. They wait for their first, unless `None` says that only an operator can bring any.
+    fn publish(&self, facts: Option<Arc<Facts>>);
 
     /// Gives up `work` after `limit`.
     async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {

@@ -14,13 +14,11 @@ use surefoot_types::store::Run;
 use crate::loans::NEWS_WITHIN;
 use crate::markers::ACCEPTED_LOSS;
 use crate::service::{Change, Job, Outcome};
-use crate::turns::Racer;
+use crate::turns::{POLL_EVERY, Racer};
 use crate::{Answer, Append, Edit, Host, Mirror, Page, Record, Refusal, Service, Value, receipts};
 
 /// So many edits end a batch.
 pub const BATCH: usize = 4_096;
-/// A change that is dated 500 ms ahead has about 180 ms to reach every server.
-pub const POLL_EVERY: Duration = Duration::from_millis(25);
 const CHECK_PRIMARY_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A marker that loses so many races is left to the next change, or to the servers that ask.
@@ -140,6 +138,7 @@ impl Keeper {
             changes.retain(|it| !it.reply.is_canceled());
             match standing {
                 Standing::Doubted(why, _) => {
+                    facts.end_first_wait();
                     for refused in changes.extract_if(.., |it| !it.way.accepts_loss) {
                         refused.reply.send(Err(Refusal::unavailable(why))).ok();
                     }

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use surefoot_types::map::ServerId;
 
-use crate::keeper::POLL_EVERY;
+use crate::turns::POLL_EVERY;
 use crate::{Head, Host, Loan, Message, Mirror, Service, Value};
 
 const STORE_IS_LATE_AFTER: Duration = Duration::from_millis(40);

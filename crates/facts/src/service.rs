@@ -257,7 +257,15 @@ impl<H: Host> Service<H> {
     /// The caller holds the gate, so that no facts overtake later ones.
     pub(crate) fn show(&self, facts: Arc<Facts>) {
         self.shown.fetch_max(facts.position, Relaxed);
-        self.host.publish(facts);
+        self.host.publish(Some(facts));
+    }
+
+    /// The store has lost facts, or may have. Workers that have none let their players go on without.
+    pub(crate) fn end_first_wait(&self) {
+        let mut gate = self.gate.lock();
+        if gate.last_passed().is_none() && !std::mem::replace(&mut gate.has_given_up, true) {
+            self.host.publish(None);
+        }
     }
 
     async fn queue<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Time;
 use surefoot_types::map::ServerId;
 
-use crate::keeper::POLL_EVERY;
 use crate::{Host, Message};
 
+/// A change that is dated 500 ms ahead has about 180 ms to reach every server.
+pub const POLL_EVERY: Duration = Duration::from_millis(25);
 /// Small changes that race win sooner than this, and need no word to every server.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 /// A server that dies during its turn holds the others up for so long.

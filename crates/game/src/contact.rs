@@ -1,9 +1,9 @@
-//! Contact between players whose steps run on different servers. `docs/contact.md` explains it.
+//! Contact between players whose steps run on different servers. `docs/build/contact.md` explains it.
 //!
 //! A view server makes each solid player an [`Offer`] of the bodies around it. The player's owner dates and
 //! logs that, and sends it on. Each input names the newest offer that its client has, and the step
 //! slides along those bodies, so the client predicts it exactly. The owner's newest offer also blocks, but
-//! only at a narrower core, which stops a client that names an old one.
+//! only at a narrower core, which stops a client that names an old one, and its [`Fence`] bounds the move.
 //!
 //! The name is a field of the input, and what a player has seen is a field of its state. So a step depends
 //! on nothing but the state, the input and the player's [`Offers`].
@@ -46,7 +46,7 @@ pub struct Contact {
     pub core_mm: u32,
     /// Two players whose positions differ by this much in height pass over each other.
     pub height_mm: u32,
-    /// Bodies further off are not offered. Two players should need over half a second to cover it.
+    /// Bodies further off get no slot. Two players should need over half a second to cover it.
     pub reach_mm: u32,
     /// How many bodies an offer has, up to [`MAX_BODIES`]. The others make its [`Fence`].
     pub slots: usize,

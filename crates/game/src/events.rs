@@ -17,7 +17,7 @@ pub const MAX_EVENT_BYTES: usize = 64;
 /// Why rules in C are refused whose library exports the hook, and which write events without it.
 pub(crate) const UNANNOUNCED: &str = "the rules write events without announcing them. Just before each, \
     and on the same thread, call `if (surefoot_emitting) surefoot_emitting(&state->count, &event, \
-    sizeof event);`. See docs/world.md";
+    sizeof event);`. See docs/build/world.md";
 
 /// Room for `N` events of the type `E` in each step. Make it a field of the state, and name that in
 /// [`Game::events`](crate::Game::events). It begins as zeros.

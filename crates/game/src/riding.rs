@@ -1,4 +1,4 @@
-//! Players who are carried by other players. `docs/riding.md` explains it.
+//! Players who are carried by other players. `docs/build/contact.md#riding` explains it.
 //!
 //! A rider's own steps hear of its mount a fraction of a second late, so its saved position trails by metres.
 //! Whoever shows or rewinds a rider therefore takes the mount's position, and adds the seat.

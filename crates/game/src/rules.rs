@@ -34,7 +34,7 @@ impl std::fmt::Display for SessionId {
 ///
 /// Every method must be pure and give the same bytes on every processor: no clock, and no random
 /// source but the state itself. Floating point may use `+`, `-`, `*`, `/` and `sqrt`, but not the
-/// system's `cos`, `powf` and the like, and must store no NaN. `docs/floats.md` has the whole list.
+/// system's `cos`, `powf` and the like, and must store no NaN. `docs/build/floats.md` has the whole list.
 ///
 /// No method should fail, whatever the bytes of an input or a command, because inputs come straight
 /// from players. If one does, that player is quarantined: a panic costs nothing more, and a loop or
@@ -123,7 +123,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     ///
     /// It should cost far less than a step, and depend on nothing but what `coder` tells it. A bad
     /// guess costs bytes and nothing else, and a client that has other guesses than the server's
-    /// is sent the changed bytes. `docs/extrapolation.md` shows how to write one.
+    /// is sent the changed bytes. `docs/build/extrapolation.md` shows how to write one.
     #[inline]
     fn extrapolate(_coder: &mut impl Coder) {}
 
@@ -134,7 +134,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     fn command(&self, state: &mut Self::State, command: &Self::Command);
 
     /// Which field of the state holds its [`Surroundings`](crate::Surroundings), if the game has a
-    /// shared time, or facts that its backend changes. `docs/world.md` explains them.
+    /// shared time, or facts that its backend changes. `docs/build/world.md` explains them.
     #[inline(always)]
     fn surroundings(&self) -> Option<SurroundingsLayout> {
         None
@@ -147,7 +147,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     }
 
     /// How players block and push each other, if they do. That needs [`Game::surroundings`], and a view server.
-    /// `docs/contact.md` explains it.
+    /// `docs/build/contact.md` explains it.
     #[inline(always)]
     fn contact(&self) -> Option<Contact> {
         None
@@ -171,7 +171,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     }
 
     /// How players carry each other, if they do. The last 15 bytes of every outfit are then the engine's.
-    /// `docs/riding.md` explains it.
+    /// `docs/build/contact.md#riding` explains it.
     #[inline(always)]
     fn riding(&self) -> Option<Riding> {
         None
@@ -185,7 +185,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Makes this version's state from one that the earlier `from_version` saved. A player may have
     /// been away for any number of versions. After an error it is quarantined, and keeps `old`.
     ///
-    /// By default a state is kept as it is, if it has the right size. `docs/patching.md` has an example.
+    /// By default a state is kept as it is, if it has the right size. `docs/operate/patching.md` has an example.
     fn migrate(
         &self,
         from_version: u32,
@@ -249,7 +249,7 @@ pub trait Game: Send + Sync + Sized + 'static {
         0
     }
 
-    /// As [`Game::may_see`], for one of the figures that the studio's servers stream, which `docs/figures.md`
+    /// As [`Game::may_see`], for one of the figures that the studio's servers stream, which `docs/build/figures.md`
     /// explains. Its `session` is its own ID, and no player's. By default it is hidden as a player is.
     fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
         self.may_see(viewer, figure)

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! So the relay's own loop knows nothing of browsers, and its limits hold for them too. The
-//! gateway never knows what the bytes mean. `docs/browser.md` is its manual.
+//! gateway never knows what the bytes mean. `docs/build/browser.md` is its manual.
 
 mod certificate;
 mod connection_slots;

@@ -53,7 +53,7 @@ struct Path {
 
 impl Path {
     fn late_share(&self) -> Option<f32> {
-        (self.answers > 0).then(|| self.late_answers as f32 / self.answers as f32)
+        (self.answers > 0).then_some(self.late_answers as f32 / self.answers as f32)
     }
 }
 

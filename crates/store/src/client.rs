@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use surefoot_types::store::{Answer, Assignment, Description, Failure, Op, Request, Run};
 use tokio::runtime::{Builder, Handle};
 
-use crate::connection::{Connector, within};
-use crate::lane::{Lane, Queue, READ_LIMIT, Responder, WRITE_LIMIT};
+use crate::connection::{Connector, READ_LIMIT, WRITE_LIMIT, within};
+use crate::lane::{Lane, Queue, Responder};
 use crate::merge::{LaterShard, copy_shard};
 use crate::record::GameHistory;
 use crate::{Config, Credentials, UnsafeCommits};

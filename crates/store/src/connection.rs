@@ -8,13 +8,16 @@ use surefoot_facts::{Append, Page};
 use surefoot_types::store::{Assignment, Description, Failure, Request, Run};
 use tokio::time::timeout;
 
-use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::postgres::UnsafeCommits;
 use crate::record::GameHistory;
 use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
 
 pub const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+pub const READ_LIMIT: Duration = Duration::from_secs(1);
+/// A slow disk may hold up a commit, and giving up on it would only add work. A store that is
+/// silent is noticed sooner, by the reads.
+pub const WRITE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Makes connections.
 pub struct Connector {

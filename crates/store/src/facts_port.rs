@@ -10,8 +10,7 @@ use surefoot_facts::{Append, Mirror, Page};
 use surefoot_types::store::Failure;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::connection::{Connection, within};
-use crate::lane::{READ_LIMIT, WRITE_LIMIT};
+use crate::connection::{Connection, READ_LIMIT, WRITE_LIMIT, within};
 use crate::{Client, Error};
 
 /// Its calls block, and do all their work on the caller's thread, with a connection of their own.

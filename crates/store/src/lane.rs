@@ -17,14 +17,10 @@ use surefoot_types::store::{Answer, Failure, Op, PAGE_BYTES, Request, Row, Seria
 use surefoot_wire::ShardId;
 use tokio::sync::{mpsc as queue, watch};
 
-use crate::connection::{Connection, Connector, within};
+use crate::connection::{Connection, Connector, READ_LIMIT, WRITE_LIMIT, within};
 use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Span, written};
 
-pub const READ_LIMIT: Duration = Duration::from_secs(1);
-/// A slow disk may hold up a commit, and giving up on it would only add work. A store that is
-/// silent is noticed sooner, by the reads.
-pub const WRITE_LIMIT: Duration = Duration::from_secs(5);
 /// Keeps a store that refuses connections from being flooded with them.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A connection that is younger than this leads to the present primary.

@@ -10,8 +10,7 @@ use surefoot_game::SessionId;
 use surefoot_types::store::{Description, ListedRun, Op, Request, Row, Run, Serial};
 use surefoot_wire::ShardId;
 
-use crate::connection::{Connection, within};
-use crate::lane::WRITE_LIMIT;
+use crate::connection::{Connection, WRITE_LIMIT, within};
 use crate::rules::Replacement;
 
 const PAGE_ROWS: usize = 1_024;

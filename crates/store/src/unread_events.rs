@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Era;
 use surefoot_wire::ShardId;
 
-use crate::connection::{Connection, within};
-use crate::lane::WRITE_LIMIT;
+use crate::connection::{Connection, WRITE_LIMIT, within};
 use crate::rules::check_owner;
 use crate::{Client, Error};
 

@@ -3,7 +3,7 @@
 //!
 //! Start by implementing [`Game`]: a state, an input, and a deterministic step from one state to
 //! the next. [`Playtest`] adds bots, and [`assert_deterministic`] tests the two together.
-//! `cargo surefoot new` starts a whole game, and `docs/tutorial.md` explains it.
+//! `cargo surefoot new` starts a whole game, and `docs/start/tutorial.md` explains it.
 //!
 //! The rules need no feature. Each program turns on the module of the same name:
 //!

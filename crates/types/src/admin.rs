@@ -130,8 +130,9 @@ pub enum Request {
     /// The same for [`Request::Commands`].
     CommandsIfSmall { session: SessionId },
     /// Puts events from before `era` in front of the shard's own, unless it has taken some for that era
-    /// or a later one. Gives [`Response::Done`] either way.
-    CarryEvents { shard: ShardId, era: Era, carried: Box<CarriedEvents> },
+    /// or a later one. If it `may_be_late`, it takes only those that are [in order](CarriedEvents::in_order).
+    /// Gives [`Response::LeftOut`] either way.
+    CarryEvents { shard: ShardId, era: Era, carried: Box<CarriedEvents>, may_be_late: bool },
 }
 
 /// What would do harm if a late copy of its request did it again.
@@ -215,6 +216,8 @@ pub enum Response {
     Visitors(Moment, Vec<SessionId>),
     /// An earlier [`Request::Once`] had this key, so this one did nothing.
     DoneBefore,
+    /// How many of the events of a [`Request::CarryEvents`] could have come out of order.
+    LeftOut(u32),
 }
 
 /// Why a request failed.

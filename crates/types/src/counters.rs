@@ -116,9 +116,10 @@ pub enum Suspicion {
 }
 
 /// Why a shard changed its leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr, strum::FromRepr)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr, serde::Serialize, serde::Deserialize,
+)]
 #[strum(serialize_all = "snake_case")]
-#[repr(u8)]
 pub enum MoveCause {
     /// The leader was lost.
     Failover,

@@ -8,6 +8,7 @@ use surefoot_game::{Era, SessionId, Tick, WorldTime};
 
 /// A shard keeps so many events that the backend has not acknowledged, and then drops the oldest.
 pub const MAX_UNACKNOWLEDGED_EVENTS: usize = 4_096;
+const COUNTS_PER_ERA: u64 = 1 << 32;
 
 /// The events that the backend has not acknowledged, in some shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,10 @@ impl Event {
         let (world_time, bytes) = Default::default();
         Event { session, tick, index, world_time, game_version: 0, bytes }
     }
+
+    fn key(&self) -> (SessionId, Tick, u32) {
+        (self.session, self.tick, self.index)
+    }
 }
 
 /// A place in one shard's events. The default is before them all.
@@ -70,14 +75,15 @@ pub struct EventCursor {
 
 impl EventCursor {
     /// Where a shard's count goes on from, once it has taken the [`CarriedEvents`] of `era`. The count
-    /// so remembers that, and no cursor from before can acknowledge them unseen.
-    pub fn count_after_carrying(era: Era) -> u64 {
-        u64::from(era.0) << 32
+    /// so remembers that, and no cursor from before can acknowledge them unseen. It also remembers whether
+    /// this one, the last that was acknowledged, had passed any event.
+    pub fn count_after_carrying(self, era: Era) -> u64 {
+        u64::from(era.0) * COUNTS_PER_ERA + (self.count % COUNTS_PER_ERA).min(1)
     }
 
     /// Whether the shard has taken those of `era`, or of a later one.
     pub fn has_carried(self, era: Era) -> bool {
-        self.count >= Self::count_after_carrying(era)
+        self.count >= u64::from(era.0) * COUNTS_PER_ERA
     }
 }
 
@@ -93,18 +99,36 @@ pub struct CarriedEvents {
 impl CarriedEvents {
     /// Adds `later` ones, and keeps as many of the newest as a shard does. It keeps none twice.
     pub fn extend(&mut self, later: CarriedEvents) {
-        let key = |it: &Event| (it.session, it.tick, it.index);
-        let known = BTreeSet::from_iter(self.events.iter().map(key));
-        self.events.extend(later.events.into_iter().filter(|it| !known.contains(&key(it))));
+        let known = BTreeSet::from_iter(self.events.iter().map(Event::key));
+        self.events.extend(later.events.into_iter().filter(|it| !known.contains(&it.key())));
         // The two may overlap in any way. Each player keeps its places, and fills them in order.
         let mut places = Vec::from_iter(0..self.events.len());
         places.sort_by_key(|at| self.events[*at].session);
         let mut sorted = self.events.clone();
-        sorted.sort_by_key(key);
+        sorted.sort_by_key(Event::key);
         places.into_iter().zip(sorted).for_each(|(at, event)| self.events[at] = event);
         let excess = self.events.len().saturating_sub(MAX_UNACKNOWLEDGED_EVENTS);
         self.events.drain(..excess);
         self.dropped = self.dropped.saturating_add(later.dropped).saturating_add(excess as u64);
+    }
+
+    /// The part of a backup's events that cannot come after later ones of their players, and how many
+    /// are left out. `own` has all of the shard's unread events, which the backend may have been shown.
+    ///
+    /// It is `None` once the shard has forgotten an event, because that may have been any player's.
+    pub fn in_order(&self, own: &EventPage, is_salvaged: bool) -> (Option<CarriedEvents>, u32) {
+        let first = own.next.count - own.events.len() as u64;
+        let has_all = !is_salvaged && own.dropped == 0 && first.is_multiple_of(COUNTS_PER_ERA);
+        let unread = BTreeSet::from_iter(own.events.iter().map(Event::key));
+        // A player's next one, in that order, is either this very event or a later one.
+        let fits = |it: &&Event| match unread.range(it.key()..).next() {
+            Some(next) if next.0 == it.session => *next == it.key(),
+            _ => has_all,
+        };
+        let events = Vec::from_iter(self.events.iter().filter(fits).cloned());
+        let left_out = (self.events.len() - events.len()) as u32;
+        let dropped = self.dropped.saturating_add(left_out.into());
+        (has_all.then_some(CarriedEvents { events, dropped }), left_out)
     }
 }
 
@@ -125,5 +149,39 @@ impl EventPage {
     /// Whether it has nothing to tell.
     pub fn is_empty(&self) -> bool {
         self.events.is_empty() && self.dropped == 0 && !self.follows_loss
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn events(all: &[(u64, u64)]) -> Vec<Event> {
+        all.iter().map(|&(id, tick)| Event::blank(SessionId(id), Tick(tick), 0)).collect()
+    }
+
+    #[test]
+    fn a_backup_loses_only_the_events_that_later_ones_may_have_overtaken() {
+        let backup =
+            CarriedEvents { events: events(&[(1, 5), (1, 20), (2, 5), (3, 5)]), dropped: 2 };
+        let own = |count, dropped| EventPage {
+            events: events(&[(1, 9), (3, 5), (3, 9)]),
+            dropped,
+            follows_loss: true,
+            next: EventCursor { era: Era(7), count },
+        };
+        let kept = CarriedEvents { events: events(&[(1, 20), (2, 5), (3, 5)]), dropped: 3 };
+        for count in [3, 3 + EventCursor::default().count_after_carrying(Era(6))] {
+            assert_eq!(backup.in_order(&own(count, 0), false), (Some(kept.clone()), 1));
+        }
+        let acknowledged = EventCursor { era: Era(5), count: 9 };
+        for (count, dropped, is_salvaged) in [
+            (4, 0, false),
+            (3 + acknowledged.count_after_carrying(Era(6)), 0, false),
+            (4, 1, false),
+            (3, 0, true),
+        ] {
+            assert_eq!(backup.in_order(&own(count, dropped), is_salvaged), (None, 3));
+        }
     }
 }

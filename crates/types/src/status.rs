@@ -243,7 +243,7 @@ impl StoreHealth {
             StoreHealth::Superseded => {
                 "the player store has writes by later leaders than those that serve some shards, so \
                  those confirm nothing. The coordinator has gone back in time, or a clone of this \
-                 cluster uses this store: see docs/recovery.md"
+                 cluster uses this store: see docs/recover/recovery.md"
             }
             StoreHealth::Empty => {
                 "the player store is empty, though this cluster has founded one, so it is not \
@@ -253,7 +253,7 @@ impl StoreHealth {
             StoreHealth::Foreign => {
                 "the player store belongs to another cluster, or to a clone of this one, so no \
                  player is served. Correct `store.url`, or stop this cluster if that one has \
-                 replaced it. If the coordinator has been restored, see docs/recovery.md. Only if \
+                 replaced it. If the coordinator has been restored, see docs/recover/recovery.md. Only if \
                  the other cluster is gone for good, run `surefoot adopt-store`"
             }
         })

@@ -1,4 +1,4 @@
-//! Which inputs are traced, and what a server measures of them. `docs/trace.md` is the guide.
+//! Which inputs are traced, and what a server measures of them. `docs/test/trace.md` is the guide.
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::fixed::mix;

@@ -1,5 +1,5 @@
 //! The last few seconds of the view feed, and who was near a point at a world time within them.
-//! `docs/rewind.md` is its manual.
+//! `docs/build/rewind.md` is its manual.
 //!
 //! Taking in a frame only copies it. Whatever a search needs is built by the first search that needs it,
 //! unless [`History::index_newest`] has done so.

@@ -1,5 +1,5 @@
 //! The logic of a view server, which tells each client who is near it. It holds no authority and
-//! nothing that lasts, opens no socket and reads no clock. `docs/views.md` is its manual.
+//! nothing that lasts, opens no socket and reads no clock. `docs/build/views.md` is its manual.
 //!
 //! ```text
 //!  owners ── Frame ──▶ World ── Snapshot ──▶ Watchers ── View ──▶ client

@@ -3,7 +3,7 @@
 //! Each body is coded by its differences from the player's own, so the usual one takes about 20 bytes.
 
 use surefoot_game::{
-    Body, DatedOffer, Fence, FenceSide, MAX_BODIES, Offer, OfferedBody, SessionId, WorldTime,
+    Body, DatedOffer, Fence, FenceSide, MAX_BODIES, Offer, OfferedBody, SessionId, Tick, WorldTime,
 };
 
 use crate::codec::{Reader, Rejected, Writer, unzigzag, without_trailing_zeros, zigzag};
@@ -44,6 +44,25 @@ pub fn read_dated(reader: &mut Reader, session: SessionId) -> Result<DatedOffer,
     Ok(DatedOffer { date, follows, forces, offer })
 }
 
+/// Appends what a marked step went by, for a checker.
+pub fn write_marked_step(
+    out: &mut Vec<u8>,
+    (session, tick): (SessionId, Tick),
+    offers: &[&DatedOffer],
+) {
+    out.put_varint(session.0);
+    out.put_varint(tick.0);
+    out.put_list(offers, |out, it| write_dated(out, session, it));
+}
+
+/// Reads what [`write_marked_step`] wrote.
+pub fn read_marked_step(
+    reader: &mut Reader,
+) -> Result<(SessionId, Tick, Vec<DatedOffer>), Rejected> {
+    let (session, tick) = (SessionId(reader.varint()?), Tick(reader.varint()?));
+    Ok((session, tick, reader.list(|it| read_dated(it, session))?))
+}
+
 fn write_from(out: &mut Vec<u8>, Offer { own, bodies, fence }: &Offer, base: &OfferedBody) {
     assert!(bodies.len() <= MAX_BODIES, "an offer fits a packet");
     out.put_u8(bodies.len() as u8 + HAS_FENCE * u8::from(fence.is_some()));
@@ -55,10 +74,10 @@ fn write_from(out: &mut Vec<u8>, Offer { own, bodies, fence }: &Offer, base: &Of
     }
     if let Some(Fence { sides, furthest_mm }) = fence {
         let closed = (0..).zip(sides).filter(|(_, side)| **side != FenceSide::OPEN);
-        out.put_u16(*furthest_mm);
+        out.put_varint(*furthest_mm);
         out.put_u8(closed.clone().map(|(bit, _)| 1 << bit).sum());
         for (_, side) in closed {
-            out.put_u16(side.clear_mm);
+            out.put_varint(side.clear_mm);
             out.put_u8(side.recedes_mm);
         }
     }
@@ -78,9 +97,9 @@ fn read_from(reader: &mut Reader, base: &OfferedBody) -> Result<Offer, Rejected>
 }
 
 fn read_fence(reader: &mut Reader) -> Result<Fence, Rejected> {
-    let mut fence = Fence { furthest_mm: reader.u16()?, sides: [FenceSide::OPEN; 8] };
+    let mut fence = Fence { furthest_mm: reader.varint()?, sides: [FenceSide::OPEN; 8] };
     for side in surefoot_game::ones(reader.u8()?.into()) {
-        fence.sides[side] = FenceSide { clear_mm: reader.u16()?, recedes_mm: reader.u8()? };
+        fence.sides[side] = FenceSide { clear_mm: reader.varint()?, recedes_mm: reader.u8()? };
     }
     Ok(fence)
 }

@@ -14,5 +14,5 @@ pub struct Epoch(pub u32);
 
 /// A session's place among those of its shard that are in memory. It saves a lookup by ID, and
 /// keeps the ID off the wire. Slots are reused; the key tells their holders apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot(pub u16);

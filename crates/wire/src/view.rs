@@ -1,4 +1,4 @@
-//! The packets between a client and a view server, as `docs/view-protocol.md` lays them down.
+//! The packets between a client and a view server, as `docs/protocol/view-protocol.md` lays them down.
 //!
 //! Each begins with its kind and the session's ID. All but a [`Referral`] are encrypted with the
 //! connection's [view key](view_key).
@@ -20,7 +20,7 @@ pub use self::codes::Codes;
 pub use self::grant::{Grant, GrantKey};
 pub use self::path::{Bend, MAX_BENDS, MAX_OFF_REWIND_MM, Path};
 pub use self::stream::{Ack, CodedView, Coding, Entries, EntryBuffer, Roster, VIEW_OVERHEAD_BYTES};
-use crate::codec::{Reader, Rejected, Writer};
+use crate::codec::{Reader, Rejected, Writer, unzigzag, zigzag};
 use crate::secret::prefix;
 use crate::{Entropy, Key, assert_fits};
 
@@ -341,7 +341,7 @@ impl<'a> Answer<'a> {
 #[inline]
 pub fn put_position(out: &mut Vec<u8>, position: [i64; 3]) {
     for along in position {
-        out.put_varint(((along << 1) ^ (along >> 63)).cast_unsigned());
+        out.put_varint(zigzag(along));
     }
 }
 
@@ -349,7 +349,7 @@ pub fn put_position(out: &mut Vec<u8>, position: [i64; 3]) {
 #[inline]
 pub fn read_position(reader: &mut Reader) -> Result<[i64; 3], Rejected> {
     let zigzags: [u64; 3] = [reader.varint()?, reader.varint()?, reader.varint()?];
-    Ok(zigzags.map(|zigzag| ((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()).cast_signed()))
+    Ok(zigzags.map(unzigzag))
 }
 
 /// Returns where the packet starts.

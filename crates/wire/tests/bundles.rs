@@ -75,7 +75,7 @@ proptest! {
         let mut unbundler = Unbundler::new(Direction::Up, keyring(&[1]));
         let (all, full) = (bundles(Shape::default(), &parcels), usize::from(Shape::default().bytes));
         prop_assert!(all.iter().rev().skip(1).all(|bundle| bundle.len() > full - 150));
-        prop_assert!(all.chunks_exact(2).all(|pair| pair[0].len() >= pair[1].len()));
+        prop_assert!(all.as_chunks::<2>().0.iter().all(|[first, second]| first.len() >= second.len()));
         let arrived = all.iter().flat_map(|bundle| open(&mut unbundler, bundle).unwrap());
         prop_assert_eq!(Vec::from_iter(arrived), parcels);
     }

@@ -1,5 +1,8 @@
 //! Step codes and digests give the very state, whatever the game guesses.
 
+#[path = "steps/by_the_page.rs"]
+mod by_the_page;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use skyreach::{Input, Skyreach, State};
@@ -70,17 +73,23 @@ fn assert_rebuilt<G: Game>(first: Vec<u8>, writes: &[Vec<(usize, u8)>], junk: u8
         let mut before = Vec::from_iter((0..LEN).map(byte));
         digest.update(blocks, &before, &next);
         assert_eq!(digest, StateDigest::of(&next));
+        assert_eq!(digest.0, by_the_page::digest(&next));
         steps::encode::<G>(blocks, (&mut before, &next), input(nth).as_ref(), &mut code);
         codes.extend(&code);
         states.push(next);
     }
     let last = &states[writes.len()];
+    let sent = |nth| input(nth).map_or(Vec::new(), |it| bytes_of(&it).to_vec());
+    let sent = Vec::from_iter((0..writes.len()).map(sent));
     for (skipped, base) in states.iter().enumerate() {
         let mut state = base.clone();
         let mut inputs = (skipped..).map(input);
         let changed =
             steps::apply::<G>((&codes, skipped as u64), &mut state, || inputs.next()?).unwrap();
         assert_eq!(&state, last);
+        let mut read = base.clone();
+        by_the_page::undo_steps::<G>((&codes, &sent), skipped as u64, &mut read).unwrap();
+        assert_eq!(&read, last);
         assert!((0..LEN).all(|at| base[at] == last[at] || changed.holds(at)));
         assert_eq!(StateDigest::of(base) == digest, base == last);
     }
@@ -135,6 +144,10 @@ fn a_step_of_skyreach_takes_under_six_bytes_and_needs_its_input() {
                 steps::apply::<Skyreach>((&code, 0), bytes_of_mut(&mut { client }), || None)
                     .is_err()
             );
+            let (mut read, sent) = (client, [bytes_of(&input).to_vec()]);
+            by_the_page::undo_steps::<Skyreach>((&code, &sent), 0, bytes_of_mut(&mut read))
+                .unwrap();
+            assert_eq!(read, state);
             steps::apply::<Skyreach>((&code, 0), bytes_of_mut(&mut client), || Some(input))
                 .unwrap();
             assert_eq!(client, state);

@@ -1,4 +1,4 @@
-//! The test vectors in `docs/view-protocol.md` are what the code writes, and reads.
+//! The test vectors in `docs/protocol/view-protocol.md` are what the code writes, and reads.
 
 use surefoot_game::SessionId;
 use surefoot_wire::view::{
@@ -7,7 +7,7 @@ use surefoot_wire::view::{
 };
 use surefoot_wire::{Entropy, Key};
 
-const DOCUMENT: &str = include_str!("../../../docs/view-protocol.md");
+const DOCUMENT: &str = include_str!("../../../docs/protocol/view-protocol.md");
 const KEY: Key = Key([0x22; 16]);
 const SESSION: SessionId = SessionId(42);
 
@@ -96,5 +96,5 @@ fn the_document_holds_the_bytes_that_the_code_writes() {
     watch.encrypt(&KEY, &mut Entropy::new([0; 32]), &mut out);
     vectors.add("watch", &out);
     let block = format!("```text\n{}```", vectors.text);
-    assert!(DOCUMENT.contains(&block), "docs/view-protocol.md should hold:\n{block}");
+    assert!(DOCUMENT.contains(&block), "docs/protocol/view-protocol.md should hold:\n{block}");
 }

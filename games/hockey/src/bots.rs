@@ -14,21 +14,25 @@ pub struct Bot {
     rng: Rng,
     input: Input,
     movement: Movement,
+    /// The middle of the square that it keeps to.
+    home: Option<[i32; 2]>,
 }
 
 impl Playtest for Hockey {
     type Bot = Bot;
 
     fn bot(&self, seed: u64, movement: Movement) -> Bot {
-        Bot { rng: Rng::new(seed), input: Input::default(), movement }
+        Bot { rng: Rng::new(seed), input: Input::default(), movement, home: None }
     }
 
-    fn play(&self, Bot { rng, input, movement }: &mut Bot, predicted: &State) -> Input {
+    fn play(&self, Bot { rng, input, movement, home }: &mut Bot, predicted: &State) -> Input {
         if *movement == Movement::Idle {
             return *input;
         }
         if rng.one_in(40) {
-            let (middle, reach) = (self.middle_of_scrum(), self.scrum / 2 + STRAYS_MM);
+            let is_apart = self.percent_in_scrum < 100 && predicted.position[0] > 0;
+            let middle = if is_apart { predicted.position } else { self.middle_of_scrum() };
+            let (middle, reach) = (*home.get_or_insert(middle), self.scrum / 2 + STRAYS_MM);
             let side = |axis: usize| ((middle[axis] - predicted.position[axis]) / reach).signum();
             let sides = [(1, 0), (1, 1), (0, 1), (-1, 1), (-1, 0), (-1, -1), (0, -1), (1, -1)];
             let back = sides.iter().position(|it| *it == (side(0), side(1)));

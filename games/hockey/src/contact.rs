@@ -2,9 +2,9 @@
 
 use bytemuck::{Pod, Zeroable};
 use surefoot::fixed::ONE;
-use surefoot::{Near, OfferedBody, WorldTime};
+use surefoot::{Near, NearBody, OfferedBody, WorldTime};
 
-use crate::{Input, State, TOP_SPEED, along, length};
+use crate::{Input, State, TOP_SPEED, along, dot, length};
 
 /// Bodies press on each other across a gap of up to this.
 const PRESSES_WITHIN: i64 = 50;
@@ -46,18 +46,22 @@ impl Stance {
         along(self.heading, TOP_SPEED * i64::from(self.thrust) / 255)
     }
 
-    fn is_braced(self) -> bool {
+    pub fn is_braced(self) -> bool {
         self.buttons & Input::BRACE != 0
     }
 }
 
 /// The velocity at which the bodies that touch this skater move it.
-pub(crate) fn push_on(state: &State, near: &Near) -> [i64; 2] {
+pub(crate) fn push_on(
+    state: &State,
+    close: &[NearBody],
+    is_fellow: impl Fn(&NearBody) -> bool,
+) -> [i64; 2] {
     let (mut push, is_braced) = ([0; 2], Stance::of(state).is_braced());
-    let touching = near.bodies(state.position_mm()).filter(|it| it.gap_mm() < PRESSES_WITHIN);
+    let touching = close.iter().filter(|it| it.gap_mm() < PRESSES_WITHIN);
     for other in touching.filter(|_| !is_braced) {
         let (theirs, away) = (Stance::read(other.saved), other.away());
-        let pressing = (theirs.wish()[0] * away[0] + theirs.wish()[1] * away[1]) / ONE;
+        let pressing = if is_fellow(other) { 0 } else { dot(theirs.wish(), away) / ONE };
         let speed = pressing.max(0) / 2 + (-other.gap_mm() / 6).clamp(0, PARTING_SPEED);
         // Two who are not braced give way by half each.
         let speed = if theirs.is_braced() { speed } else { speed / 2 };
@@ -70,14 +74,14 @@ pub(crate) fn push_on(state: &State, near: &Near) -> [i64; 2] {
 /// the shove is judged as of when it was made, and not as of when the victim hears of it.
 pub(crate) fn take_shoves(state: &mut State, near: &Near) {
     let Some(own) = near.own().filter(|_| !Stance::of(state).is_braced()) else { return };
-    for other in near.bodies(own.position_mm).map(|it| it.saved) {
+    for other in near.saved().iter().filter(|it| Stance::read(it).shove_left > 0) {
         let left = u64::from(Stance::read(other).shove_left).min(SHOVE_LASTS_TICKS);
         let made_at = WorldTime((other.time + left).0.saturating_sub(SHOVE_LASTS_TICKS));
         let away = [0, 2].map(|axis| {
             let apart = own.position_mm[axis].saturating_sub(other.position_mm[axis]);
             apart.clamp(-ARMS_LENGTH, ARMS_LENGTH)
         });
-        if left > 0 && made_at > state.hit_by_shove_of && length(away) < ARMS_LENGTH {
+        if made_at > state.hit_by_shove_of && length(away) < ARMS_LENGTH {
             state.velocity = away.map(|it| (it * SHOVE_SPEED / length(away).max(1)) as i32);
             (state.hit_by_shove_of, state.reels_until) = (made_at, state.world.now() + REEL_TICKS);
         }

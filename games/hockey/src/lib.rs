@@ -4,6 +4,7 @@
 
 mod bots;
 mod contact;
+mod crowd;
 mod ride;
 pub mod rink;
 
@@ -30,6 +31,9 @@ const RIDING: Riding = Riding { heading_offset: Some(0) };
 pub struct Hockey {
     /// The side of the square in which skaters start, and bots play.
     scrum: i32,
+    /// The others start all over the far side of the wall, and touch nobody. At 0 the game has no contact, which
+    /// shows what contact costs.
+    percent_in_scrum: u64,
 }
 
 /// One skater.
@@ -112,6 +116,10 @@ impl Hockey {
     fn middle_of_scrum(&self) -> [i32; 2] {
         [-2_000 - self.scrum / 2, 0]
     }
+
+    fn is_in_scrum(&self, session: SessionId) -> bool {
+        mix(!session.0) % 100 < self.percent_in_scrum
+    }
 }
 
 impl State {
@@ -129,21 +137,29 @@ impl Game for Hockey {
     type Command = FaceOff;
 
     fn new(_world_seed: u64) -> Hockey {
-        Hockey { scrum: USUAL_SCRUM }
+        Hockey { scrum: USUAL_SCRUM, percent_in_scrum: 100 }
     }
 
     fn load(_world_seed: u64, world_file: &[u8]) -> Result<Hockey, String> {
-        match String::from_utf8_lossy(world_file).trim().parse() {
-            Ok(scrum @ 1_000..=LARGEST_SCRUM) => Ok(Hockey { scrum }),
+        let text = String::from_utf8_lossy(world_file);
+        let (side, percent) = text.trim().split_once(' ').unwrap_or((text.trim(), "100"));
+        match (side.parse(), percent.parse()) {
+            (Ok(scrum @ 1_000..=LARGEST_SCRUM), Ok(percent_in_scrum @ 0..=100)) => {
+                Ok(Hockey { scrum, percent_in_scrum })
+            }
             _ => Err(format!(
-                "it must hold the side of the starting square: 1000 to {LARGEST_SCRUM} mm"
+                "it must hold the side of the starting square, from 1000 to {LARGEST_SCRUM} mm, and \
+                 may then give the percentage of skaters who start there"
             )),
         }
     }
 
     fn spawn(&self, session: SessionId) -> State {
-        let spread = |bits: u64| (bits % self.scrum as u64) as i32 - self.scrum / 2;
-        let ([x, z], luck) = (self.middle_of_scrum(), mix(session.0));
+        let ([x, z], side) = match self.is_in_scrum(session) {
+            true => (self.middle_of_scrum(), self.scrum),
+            false => ([rink::HALF_WIDTH / 2, 0], LARGEST_SCRUM),
+        };
+        let (spread, luck) = (|bits: u64| (bits % side as u64) as i32 - side / 2, mix(session.0));
         State { position: [x + spread(luck), z + spread(luck >> 32)], ..State::zeroed() }
     }
 
@@ -167,7 +183,11 @@ impl Game for Hockey {
         contact::take_shoves(state, near);
 
         // Speed up towards what the skater wants, plus what others make it do.
-        let (wish, pushed) = (Stance::of(state).wish(), contact::push_on(state, near));
+        let close = near.bodies(state.position_mm()).filter(|it| it.gap_mm() < crowd::MINDS_WITHIN);
+        let close = Vec::from_iter(close);
+        let is_fellow = crowd::fellows(state, near);
+        let wish = crowd::wish_among(state, &close, &is_fellow);
+        let pushed = contact::push_on(state, &close, &is_fellow);
         let wanted = at_most([0, 1].map(|axis| wish[axis] + pushed[axis]), TOP_SPEED);
         let velocity = at_most(state.velocity.map(i64::from), TOP_SPEED);
         let grip = if now < state.reels_until { GRIP_WHEN_SHOVED } else { GRIP };
@@ -203,7 +223,8 @@ impl Game for Hockey {
     }
 
     fn contact(&self) -> Option<Contact> {
-        Some(Contact::of(|state: &State| &state.touch, |input: &Input| &input.offer))
+        let contact = Contact::of(|state: &State| &state.touch, |input: &Input| &input.offer);
+        (self.percent_in_scrum > 0).then_some(contact)
     }
 
     fn body(&self, state: &State) -> Option<Body> {
@@ -212,8 +233,9 @@ impl Game for Hockey {
     }
 
     /// A rider is in nobody's way. It is still offered the others, who block it as soon as it gets off.
-    fn may_touch(&self, _player: &Presence, other: &Presence) -> bool {
-        RIDING.seat(&other.outfit).is_none()
+    fn may_touch(&self, player: &Presence, other: &Presence) -> bool {
+        [player, other].iter().all(|it| self.is_in_scrum(it.session))
+            && RIDING.seat(&other.outfit).is_none()
     }
 
     fn riding(&self) -> Option<Riding> {
@@ -228,6 +250,10 @@ impl Game for Hockey {
 fn along(direction: u8, length: i64) -> [i64; 2] {
     let angle = u16::from(direction) << 8;
     [cos(angle), sin(angle)].map(|share| share * length / ONE)
+}
+
+fn dot(one: [i64; 2], other: [i64; 2]) -> i64 {
+    one[0] * other[0] + one[1] * other[1]
 }
 
 fn length([x, z]: [i64; 2]) -> i64 {

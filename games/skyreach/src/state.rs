@@ -116,6 +116,8 @@ impl Contact {
     pub const ISLAND_KEEL: u8 = 16;
     /// The edge or the ceiling of the world.
     pub const BOUNDS: u8 = 32;
+    /// Another player, in [`SolidSkyreach`](crate::SolidSkyreach).
+    pub const PLAYER: u8 = 64;
 }
 
 /// A glider lags behind its pilot's aim, and takes a moment to open.

@@ -1,5 +1,6 @@
 //! One step: buttons, then forces, then movement and what comes of it.
 
+use surefoot::Near;
 use surefoot::fixed::ONE;
 
 use crate::collide::{self, Footing, Moved};
@@ -7,7 +8,7 @@ use crate::gear::{Abilities, Ability, Slot};
 use crate::state::{LONG_AGO_STEPS, count};
 use crate::terrain::SLOPE_ONE;
 use crate::units::{GRAVITY, MAX_SPEED, MAX_STAMINA, METRE, Vector, acceleration, speed};
-use crate::{Contact, Input, Mode, Skyreach, State, TrailEntry};
+use crate::{Contact, Input, Mode, Skyreach, State, TrailEntry, solid};
 
 const RUN_SPEED: i64 = speed(6);
 const SPRINT_SPEED: i64 = speed(10);
@@ -42,7 +43,8 @@ pub(crate) struct Stepping<'a> {
     pub velocity: Vector,
 }
 
-pub(crate) fn step(world: &Skyreach, state: &mut State, input: &Input) {
+/// Only [`crate::SolidSkyreach`] has anybody `near`. One copy serves both games, so its parts are inlined.
+pub(crate) fn step(world: &Skyreach, state: &mut State, input: &Input, near: Option<&Near>) {
     let pressed = input.buttons & !state.buttons;
     let old_yaw = state.yaw;
     state.steps = state.steps.wrapping_add(1);
@@ -66,8 +68,11 @@ pub(crate) fn step(world: &Skyreach, state: &mut State, input: &Input) {
         Mode::Airborne | Mode::Sliding => player.fall(wish),
         Mode::Gliding => player.glide(stick),
     }
-    let on_foot = player.state.mode().on_foot();
-    let moved = collide::travel(world, from, player.velocity.capped(MAX_SPEED), on_foot);
+    let (velocity, mode) = (player.velocity.capped(MAX_SPEED), player.state.mode());
+    let moved = match near {
+        None => collide::travel(world, from, velocity, mode.on_foot()),
+        Some(near) => solid::travel(world, near, from, velocity, mode),
+    };
     player.settle(&moved);
     state.extend_trail(TrailEntry { moved: (moved.position - from).to_motion(), yaw: old_yaw });
 }

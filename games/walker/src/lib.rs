@@ -1,5 +1,5 @@
 //! A capsule that walks, jumps, climbs stairs and slides down ramps, moved by Rapier's kinematic
-//! character controller. It is all in `f32`, within the rules of `docs/floats.md`.
+//! character controller. It is all in `f32`, within the rules of `docs/build/floats.md`.
 //!
 //! Rapier holds only the fixed world. All that changes is in a player's [`State`], which is why a
 //! client can roll back, and another server take over.

@@ -1,5 +1,5 @@
 //! Surefoot across a C ABI, both ways: the client for C and C++ engines, and rules written in C.
-//! `docs/engines.md` is the guide, and `include/surefoot.h` is generated from this crate.
+//! `docs/build/engines.md` is the guide, and `include/surefoot.h` is generated from this crate.
 //!
 //! All that trusts a C pointer is in `boundary`. The rest is safe Rust.
 

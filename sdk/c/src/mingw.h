@@ -1,6 +1,6 @@
 // MinGW's `fma`, `fmaf` and `sqrt` round more than once, so rules that called them would step to
 // other bytes than on their server. These take their place in the whole program or library, and so
-// in files that do not include this header too. docs/floats.md says more.
+// in files that do not include this header too. docs/build/floats.md says more.
 #if defined(__MINGW32__) && defined(__x86_64__) && defined(__SSE2__) && !defined(SUREFOOT_MINGW_MATH)
 #define SUREFOOT_MINGW_MATH
 

@@ -7,9 +7,13 @@ use anyhow::{Context, Result, ensure};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
+/// The user's default compiler may be too old for Surefoot.
+const TOOLCHAIN: &str =
+    concat!("[toolchain]\nchannel = \"", env!("CARGO_PKG_RUST_VERSION"), "\"\n");
+
 /// Each file's path and text. A manifest has another name in the template, because `cargo package`
 /// leaves out a directory that holds one.
-const FILES: [(&str, &str); 16] = [
+const FILES: [(&str, &str); 17] = [
     (".gitignore", "/target\n/.surefoot\n/web/game.wasm\n/web/node_modules\n"),
     ("Cargo.toml", include_str!("../template/manifest.toml")),
     ("README.md", include_str!("../template/README.md")),
@@ -18,6 +22,7 @@ const FILES: [(&str, &str); 16] = [
     ("bin/src/bin/{{name}}-client.rs", include_str!("../template/bin/puck-client.rs")),
     ("bin/src/bin/{{name}}-lab.rs", include_str!("../template/bin/puck-lab.rs")),
     ("bin/src/bin/{{name}}.rs", include_str!("../template/bin/puck.rs")),
+    ("rust-toolchain.toml", TOOLCHAIN),
     ("src/level.rs", include_str!("../template/src/level.rs")),
     ("src/lib.rs", include_str!("../template/src/lib.rs")),
     ("src/page.rs", include_str!("../template/src/page.rs")),

@@ -58,7 +58,7 @@ impl World {
         let source = std::fs::read_to_string(root().join("sdk/examples/windy.c")).unwrap();
         assert!(source.contains(old));
         let headers = "#include <stdlib.h>\n#include <time.h>\n#include <unistd.h>\n";
-        let library = std::env::current_exe().unwrap().with_file_name("libsurefoot_c.so");
+        let library = studio::library("surefoot-c", "so");
         let [first, next] = [(1, old), (2, new)].map(|(version, text)| {
             let file = studio.path("windy.c");
             std::fs::write(&file, headers.to_owned() + &source.replacen(old, text, 1)).unwrap();

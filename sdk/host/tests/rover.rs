@@ -18,11 +18,6 @@ const SERVER: &str = env!("CARGO_BIN_EXE_surefoot-host");
 const LAB: &str = env!("CARGO_BIN_EXE_surefoot-host-lab");
 const PLAY: &str = "-std=c11 sdk/examples/play.c sdk/examples/rover.c";
 
-/// Cargo leaves a dependency's libraries beside the test.
-fn library(name: &str) -> PathBuf {
-    std::env::current_exe().unwrap().with_file_name(name)
-}
-
 fn rover(studio: &Studio, input_bytes: usize) -> PathBuf {
     let arguments = format!("-shared -fPIC -DINPUT_BYTES={input_bytes} sdk/examples/rover.c");
     studio.cc("rover.so", &arguments, &[])
@@ -43,12 +38,12 @@ fn plays_through_a_kill(arguments: &str) {
 
 #[test]
 fn the_shared_library_plays_through_a_kill_on_the_built_in_socket() {
-    plays_through_a_kill(&format!("{PLAY} {}", library("libsurefoot_c.so").display()));
+    plays_through_a_kill(&format!("{PLAY} {}", studio::library("surefoot-c", "so").display()));
 }
 
 #[test]
 fn the_static_library_plays_through_a_kill_on_the_games_own_socket() {
-    let archive = library("libsurefoot_c.a");
+    let archive = studio::library("surefoot-c", "a");
     plays_through_a_kill(&format!("-DOWN_SOCKET {PLAY} {} -lm", archive.display()));
 }
 
@@ -92,7 +87,8 @@ fn the_lab_catches_rules_that_remember() {
 fn a_callers_mistakes_get_their_results_and_commands_are_bytes() {
     let mut studio = Studio::new();
     let game = rover(&studio, 2);
-    let files = [Path::new("sdk/host/tests/mistakes.cpp"), &game, &library("libsurefoot_c.so")];
+    let files =
+        [Path::new("sdk/host/tests/mistakes.cpp"), &game, &studio::library("surefoot-c", "so")];
     let mistakes = studio.cc("mistakes", "-lstdc++", &files);
     let admin = studio.serve(|| hosting(SERVER, &game));
     run(Command::new(mistakes).args([1, 2].map(|id| token(&admin, SessionId(id)))), 0);
@@ -244,7 +240,7 @@ fn a_step_that_crashes_exits_or_loops_costs_one_player_and_one_server() {
         // Only session 99 starts there.
         let planted = format!("if (rover->x == 49500) {{ {bug} }}\nconst RoverInput *asked");
         let game = changed_rover(&studio, "buggy.so", ("const RoverInput *asked", &planted));
-        let arguments = format!("{PLAY} {}", library("libsurefoot_c.so").display());
+        let arguments = format!("{PLAY} {}", studio::library("surefoot-c", "so").display());
         let client = studio.cc("play", &arguments, &[]);
         let admin = studio.serve(|| hosting(SERVER, &game));
         let play = |seconds, session, code| {
@@ -289,7 +285,7 @@ fn a_bad_library_is_refused_with_the_reason() {
     let refusal = |game: &Path| run(hosting(SERVER, game).arg("serve"), 2);
     assert!(run(Command::new(SERVER).env_clear(), 2).contains("SUREFOOT_GAME"));
     assert!(refusal(Path::new("absent.so")).contains("absent.so"));
-    assert!(refusal(&library("libsurefoot_c.so")).contains("surefoot_rules"));
+    assert!(refusal(&studio::library("surefoot-c", "so")).contains("surefoot_rules"));
     assert!(refusal(&rover(&studio, 101)).contains("`input_bytes` is 101"));
 }
 
@@ -301,7 +297,8 @@ fn rules_in_c_have_a_time_facts_and_events_through_a_kill_and_a_patch() {
         studio.cc(&format!("windy-{version}.so"), &arguments, &[])
     });
     let [client, next_client] = [1, 2].map(|version| {
-        let (rules, library) = (PLAY.replace("rover", "windy"), library("libsurefoot_c.so"));
+        let (rules, library) =
+            (PLAY.replace("rover", "windy"), studio::library("surefoot-c", "so"));
         let arguments = format!("-DVERSION={version} {rules} {}", library.display());
         studio.cc(&format!("play-{version}"), &arguments, &[])
     });
@@ -338,7 +335,7 @@ fn rules_in_c_have_a_time_facts_and_events_through_a_kill_and_a_patch() {
 fn rules_in_c_say_how_players_look_and_who_sees_which_players_and_figures() {
     let mut studio = Studio::new();
     let game = studio.cc("dungeons.so", "-shared -fPIC sdk/examples/dungeons.c", &[]);
-    let files = [Path::new("sdk/host/tests/sight.c"), &game, &library("libsurefoot_c.so")];
+    let files = [Path::new("sdk/host/tests/sight.c"), &game, &studio::library("surefoot-c", "so")];
     let sight = studio.cc("sight", "-std=c11", &files);
     let admin = studio.serve(|| hosting(SERVER, &game));
     let views = studio.start_view(hosting(SERVER, &game));

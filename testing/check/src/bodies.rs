@@ -12,9 +12,7 @@ use surefoot_game::{
     DatedOffer, Game, Knowledge, OFFER_LIFE_TICKS, Offers, Tick, WorldTime, WorldUpdate,
 };
 
-use crate::Undecided;
 use crate::search::{Options, Path, Step, find_path};
-use crate::violation::{Objection, Verdict};
 
 /// The most guesses at when an offer that nobody heard became due.
 const MOST_CUTS: usize = 64;
@@ -28,6 +26,7 @@ pub(crate) struct Bodies {
 }
 
 /// For each tick, the offers that leaders say its step went by. A deposed leader's are among them.
+/// The simulator's leaders tell of every step, and real ones only of those that are marked.
 pub(crate) type Told = BTreeMap<Tick, Vec<Bodies>>;
 
 /// The steps of a path, and the state that they lead to.
@@ -108,25 +107,27 @@ impl Bodies {
 /// Whether any step from the one state to the other was marked.
 #[inline(always)]
 pub(crate) fn are_marked<G: Game>(game: &G, from: &G::State, to: &G::State) -> bool {
-    game.contact()
-        .is_some_and(|it| it.touch(bytes_of(from)).marks() != it.touch(bytes_of(to)).marks())
+    marks_between(game, from, to) > 0
 }
 
-/// Why steps that lack an offer cannot be replayed.
-pub(crate) fn lack_of_offers(has_fillers: bool) -> Undecided {
-    if has_fillers { Undecided::OffersUnsent } else { Undecided::OffersUntold }
+#[inline(always)]
+fn marks_between<G: Game>(game: &G, from: &G::State, to: &G::State) -> u32 {
+    let marks = |state| game.contact().map_or(0, |it| it.touch(bytes_of(state)).marks());
+    marks(to).wrapping_sub(marks(from))
 }
 
-/// For a replay between two states that has failed, and that may have lacked offers.
-pub(crate) fn check_unmarked<G: Game>(
+/// Whether a replay between two states, which has failed, may have lacked an offer.
+pub(crate) fn may_lack_offers<G: Game>(
     game: &G,
-    (from, to): (&G::State, &G::State),
-    has_fillers: bool,
-) -> Verdict {
-    match are_marked(game, from, to) {
-        true => Err(Objection::Undecided(lack_of_offers(has_fillers))),
-        false => Ok(()),
-    }
+    (heard, told): (&Bodies, &Told),
+    [(start, from), (end, to)]: [(Tick, &G::State); 2],
+    honest: bool,
+) -> bool {
+    let (marks, steps) = (marks_between(game, from, to), end.since(start));
+    // A cheat's step may be unmarked, and yet name an offer that it never received.
+    let in_doubt = if honest { steps.min(marks.into()) } else { steps };
+    let told = told.range(start + 1..).take_while(|(tick, _)| **tick <= end).count();
+    (told as u64) < in_doubt && !heard.are_complete(game, from, to)
 }
 
 /// [`find_path`], with each guess at what the steps knew, the likeliest first. The `ticks` are left with the one that leads there.
@@ -158,7 +159,7 @@ pub(crate) fn find_path_by_guesses<G: Game>(
     let tellers = (0..times.len()).filter_map(told_at).map(Vec::len).max().unwrap_or(0);
     for nth_last in 0..tellers {
         let pick = |all: &Vec<Bodies>| all[all.len().saturating_sub(nth_last + 1)].clone();
-        if let found @ Some(_) = attempt(&|at| told_at(at).map(pick).unwrap_or_default()) {
+        if let found @ Some(_) = attempt(&|at| told_at(at).map_or_else(|| heard.clone(), pick)) {
             return found;
         }
     }

@@ -107,7 +107,7 @@ mod tests {
                 if rng.one_in(4) {
                     let offset_mm = [(); 3].map(|()| rng.between(-3_000, 3_000) as i16);
                     let seat = Seat { mount: SessionId(rng.roll() % 160), offset_mm };
-                    Seat::write(Some(seat).filter(|_| !rng.one_in(3)), &mut it.outfit);
+                    Seat::write((!rng.one_in(3)).then_some(seat), &mut it.outfit);
                 }
             }
             let players = crowd.iter().map(|it| (*it, Key([0; 16]))).collect();

@@ -1,4 +1,4 @@
-//! The replay bench, for Skyreach. `docs/lab.md` says how to use it.
+//! The replay bench, for Skyreach. `testing/cost/README.md` says how to use it.
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -94,6 +94,7 @@ impl<G: Game> Server<G> {
             unix_ms: UNIX_MS,
         };
         let mut worker = Worker::new(Time(0), game.shared(), setup, Vec::new());
+        worker.set_facts(None);
         worker.set_extrapolation(game.extrapolation());
         for other in 0..SERVERS {
             let (workers, admin, zone) = (vec![ports(other)], ports(other).peers, String::new());

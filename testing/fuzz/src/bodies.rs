@@ -61,7 +61,7 @@ pub fn bodies(bytes: &[u8]) {
                 };
                 let mut others = Vec::from_iter((2..).zip(others).take(MAX_CANDIDATES).map(body));
                 let contact = Hockey::new(0).contact().expect("it has contact");
-                Some(offers.date(Offer::choose(&contact, own, &mut others), time + 1))
+                Some(offers.date(Offer::choose(&contact, own, &mut others, 12_000), time + 1))
             }
             Move::Steps { input, names_newest, count } => {
                 (0..count).for_each(|_| step(&offers, &mut state, (input, names_newest)));

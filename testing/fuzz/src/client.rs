@@ -164,7 +164,7 @@ fn new_world<K: PartialEq>(used: &mut Vec<K>, key: K, last: Tick, event: Event) 
     let resumed = match event {
         Event::Confirmed { .. } => None,
         Event::ProgressLost { confirmed, resumed } if confirmed == Some(last) && resumed < last => {
-            Some(resumed).filter(|_| !used.contains(&key))
+            (!used.contains(&key)).then_some(resumed)
         }
         _ => return None,
     };

@@ -83,7 +83,7 @@ fn send_inputs(
     Some(())
 }
 
-/// It is encrypted as `docs/protocol.md` says, by the library.
+/// It is encrypted as `docs/protocol/protocol.md` says, by the library.
 fn send_state(header: u16, mut body: Vec<u8>, input: Option<Input>, fill: u8) {
     let (key, mut nonce) = (ShortTagKey::of(&KEY), [0; 13]);
     nonce[..2].copy_from_slice(&header.to_be_bytes());

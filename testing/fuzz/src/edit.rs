@@ -77,7 +77,7 @@ impl Edit {
     }
 }
 
-/// The nonce of a client's or a server's packet, as `docs/protocol.md` gives it.
+/// The nonce of a client's or a server's packet, as `docs/protocol/protocol.md` gives it.
 pub fn nonce(kind: u8, unique: &[u8]) -> [u8; 16] {
     let mut nonce = [0; 16];
     nonce[0] = kind;

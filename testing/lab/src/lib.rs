@@ -1,4 +1,4 @@
-//! `surefoot-lab`: load, faults and verdicts for a cluster of real processes. `docs/lab.md` is
+//! `surefoot-lab`: load, faults and verdicts for a cluster of real processes. `docs/test/lab.md` is
 //! its manual.
 //!
 //! The players and the judge are [`surefoot_load`]'s. This crate gives them sockets, threads

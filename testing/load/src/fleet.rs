@@ -1,13 +1,14 @@
 //! What the crowd knows of the cluster, and the studio's backend that it stands in for.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Era, SessionId, Time};
-use surefoot_node::map::{Cluster, ServerId};
-use surefoot_node::status::{Condition, Status};
-use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId, Token};
+use surefoot_node::map::{Cluster, ServerId, WorkerId};
+use surefoot_node::status::{Condition, ShardStatus, Status};
+use surefoot_wire::{Claims, Entropy, Epoch, Key, Keyring, ShardId, Token};
 
 use crate::Setup;
 
@@ -30,7 +31,7 @@ pub(crate) struct Fleet {
     /// The servers that can take shards.
     pub fit: Vec<ServerId>,
     /// By shard.
-    owners: Vec<Option<ServerId>>,
+    owners: Vec<Option<Placed>>,
     /// Each shard's era at the start.
     first_eras: Vec<Era>,
     /// The servers that owned shards at the start, in order of ID.
@@ -38,6 +39,22 @@ pub(crate) struct Fleet {
     seats: Option<u32>,
     /// The sessions that the cluster must admit. The servers' own estimates must not decide that.
     room: u64,
+}
+
+/// Who led a shard in the last status, and how that was going.
+#[derive(Clone, Copy)]
+pub(crate) struct Placed {
+    leader: WorkerId,
+    epoch: Epoch,
+    is_served: bool,
+}
+
+impl fmt::Display for Placed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (WorkerId { server, index }, epoch) = (self.leader, self.epoch.0);
+        let served = if self.is_served { "served" } else { "not served" };
+        write!(f, "server {}, worker {index}, epoch {epoch}, {served}", server.0)
+    }
 }
 
 impl Fleet {
@@ -91,9 +108,12 @@ impl Fleet {
         if !up.is_empty() {
             self.open_endpoints = up;
         }
-        self.owners = status.shards.iter().map(|it| it.leader.map(|owner| owner.server)).collect();
+        let placed = |it: &ShardStatus| {
+            Some(Placed { leader: it.leader?, epoch: it.epoch, is_served: it.is_served() })
+        };
+        self.owners = status.shards.iter().map(placed).collect();
         if self.founders.is_empty() {
-            self.founders = self.owners.iter().flatten().copied().collect();
+            self.founders = self.owners.iter().flatten().map(|it| it.leader.server).collect();
             self.founders.sort_unstable();
             self.founders.dedup();
         }
@@ -104,6 +124,10 @@ impl Fleet {
     }
 
     pub fn owner_of(&self, session: SessionId) -> Option<ServerId> {
+        self.placement_of(session).map(|it| it.leader.server)
+    }
+
+    pub fn placement_of(&self, session: SessionId) -> Option<Placed> {
         *self.owners.get(usize::from(self.cluster.shard_of(session).0))?
     }
 

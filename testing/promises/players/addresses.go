@@ -1,6 +1,6 @@
 package main
 
-// "Asking for an address", in docs/protocol.md.
+// "Asking for an address", in docs/protocol/protocol.md.
 
 import "slices"
 

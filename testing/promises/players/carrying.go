@@ -1,6 +1,6 @@
 package main
 
-// "By way of a follower", in docs/protocol.md. It is optional, so only the style `carried` takes part.
+// "By way of a follower", in docs/protocol/protocol.md. It is optional, so only the style `carried` takes part.
 // Every State that the others get is the owner's own.
 
 import (

@@ -1,6 +1,6 @@
 package main
 
-// The optional forms of docs/protocol.md: short and compact Inputs, compact States, and the prediction that they need.
+// The optional forms of docs/protocol/protocol.md: short and compact Inputs, compact States, and the prediction that they need.
 
 import (
 	"bytes"
@@ -37,7 +37,7 @@ type Compact struct {
 // drawCompact leaves a client that sends rival inputs plain, since a compact Input builds on the one before.
 func drawCompact(style string) Compact {
 	it := Compact{manner: rand.N(tagged + 1)}
-	if slices.Contains([]string{"honest", "carried", "roaming", "fast"}, style) {
+	if slices.Contains([]string{"honest", "carried", "roaming", "fast"}, style) && !hasContact { // It could not predict that.
 		it.manner = rand.N(eager + 1)
 	}
 	if isSmall { // Some widths are often too narrow, so that compact and short Inputs take turns.

@@ -1,6 +1,6 @@
 package main
 
-// F1 to F4: sources that are written from docs/figures.md, and their judge. A list follows from its source and its time.
+// F1 to F4: sources that are written from docs/build/figures.md, and their judge. A list follows from its source and its time.
 //
 //	list        source Client sent its list of the time Tick, with Number figures. Text is `taken`, `refused` or unknown
 //	view-start  the view server Host was started

@@ -14,6 +14,12 @@ var budget float64 // Of the view servers, in bytes a second.
 // budgetSuffices tells whether N2 is promised to a game that teleports so much.
 func budgetSuffices() bool { return budget >= 24_000 }
 
+// The lab's players, or a schedule's crowd, may teleport among the usual ones. Most of the nearest are then new at each ranking,
+// and no datagram holds so many newcomers. A view that is full must still name the first 32.
+var hasLoad, hasCrowd bool
+
+const alwaysNamed, fullView = 32, 975
+
 // A ranking is 0.2 s old at most, and views are 50 ms apart at least.
 const viewsPerRanking = 4
 
@@ -40,14 +46,14 @@ func (s *Story) judgeViews(stories map[uint64]*Story) {
 				sightedAt[id] = e.At
 			}
 			if budgetSuffices() && isCalm {
-				s.judgeView(e, views[i+1:min(len(views), i+1+viewsPerRanking)], steady, sightedAt)
+				s.judgeView(e, views[max(0, i-1)], views[i+1:min(len(views), i+1+viewsPerRanking)], steady, sightedAt)
 			}
 		}
 	}
 }
 
 // judgeView: all players are in range, so a view with room has everybody, and any view has the favoured while those are few.
-func (s *Story) judgeView(e *Event, next []*Event, steady []uint64, sightedAt map[uint64]float64) {
+func (s *Story) judgeView(e, last *Event, next []*Event, steady []uint64, sightedAt map[uint64]float64) {
 	view, favoured, leaving := e.View, 0, 0
 	for _, id := range view.InView {
 		// One who has left is not sent again, but keeps its place until the next ranking.
@@ -59,6 +65,12 @@ func (s *Story) judgeView(e *Event, next []*Event, steady []uint64, sightedAt ma
 		}
 	}
 	s.hold("N2", len(view.Sighted)+leaving >= min(alwaysSighted, len(view.InView)), e, "it has only %d sightings", len(view.Sighted))
+	// The place of one who leaves a full ranking stays empty until the next.
+	wasFull := len(last.View.InView) >= nearest && len(view.InView) < nearest && !slices.ContainsFunc(view.InView, func(id uint64) bool { return !slices.Contains(last.View.InView, id) })
+	if (hasLoad || hasCrowd) && (view.Bytes >= fullView || wasFull) {
+		s.hold("N2", len(view.InView) >= alwaysNamed, e, "it names only %d players", len(view.InView))
+		steady = slices.DeleteFunc(slices.Clone(steady), func(id uint64) bool { return !isFavoured(s.id, id) || favoured > alwaysNamed })
+	}
 	for _, id := range steady {
 		if len(view.InView) < nearest || isFavoured(s.id, id) && favoured < nearest {
 			s.hold("N2", slices.Contains(view.InView, id), e, "its %d players lack %d", len(view.InView), id)

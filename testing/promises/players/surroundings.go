@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// In ticks: docs/world.md's 220 ms of lead, and the two graces of S11.
+// In ticks: docs/build/world.md's 220 ms of lead, and the two graces of S11.
 const mostLead, usualLag, mostLag = 22, 50, 240
 
 // Change is one try to put or delete a fact.
@@ -85,8 +85,7 @@ func judgeFacts() {
 // judgeKnowledge judges what a state's last step knew.
 func (s *Story) judgeKnowledge(e *Event) {
 	w := e.World
-	// While no server has the facts, a player keeps those that it knows, and learns none.
-	isUntold := during((float64(w.Now)-mostLead)/100, min(e.At, (float64(w.Now)+mostLag)/100), "factless")
+	isUntold := isUntold(e)
 	for name := range firstStone {
 		if seen := w.known(name); name != strip || w.X < stripWidth || seen.ID != 0 {
 			s.judgeValue(e, name, seen, func(it *Change) bool { return !isUntold && it.due*100 < float64(w.Now)-mostLead })
@@ -113,6 +112,17 @@ type FactSight struct {
 	hasEnded bool
 }
 
+// isUntold: while no server has the facts, a player keeps those that it knows, and learns none.
+func isUntold(e *Event) bool {
+	return during((float64(e.World.Now)-mostLead)/100, min(e.At, (float64(e.World.Now)+mostLag)/100), "factless")
+}
+
+// isUnlearnable tells whether a player in the strip lacks a value only because no server has it: nobody had begun to change it by then.
+func isUnlearnable(e *Event, was Slot) bool {
+	i := slices.IndexFunc(changes[strip], func(it *Change) bool { return it.ID == uint64(was.ID) })
+	return isUntold(e) && i >= 0 && !slices.ContainsFunc(changes[strip][i+1:], func(it *Change) bool { return it.Began*100 < float64(e.World.Now) })
+}
+
 // judgeFactOrder: a player never goes back to an earlier value of a fact, or to one that it has seen end.
 func (s *Story) judgeFactOrder(sights map[uint32]FactSight, e *Event) {
 	for name := range firstStone {
@@ -128,7 +138,7 @@ func (s *Story) judgeFactOrder(sights map[uint32]FactSight, e *Event) {
 			isLater := seen.Revision > was.Revision || seen.Revision == was.Revision && !last.hasEnded
 			isUndone := func() bool { return mayBeUndone(&Change{Event: &Event{Client: name, Began: last.At}}, e.At) }
 			s.hold("W1", isLater || isUndone(), e, "fact %d went back to the value %d, after tick %d knew %d", name, seen.ID, last.Tick, was.ID)
-		} else if last.Patches == e.Patches && (name != strip || e.World.X < stripWidth) { // A migration may empty the slots.
+		} else if last.Patches == e.Patches && (name != strip || e.World.X < stripWidth && !isUnlearnable(e, was)) { // A migration may empty the slots.
 			sights[name] = FactSight{last.Event, true}
 		}
 	}

@@ -1,6 +1,6 @@
 package main
 
-// "Streams and acks" and "A view's bits", in docs/view-protocol.md.
+// "Streams and acks" and "A view's bits", in docs/protocol/view-protocol.md.
 
 import (
 	"cmp"

@@ -41,8 +41,8 @@ func checkVectors(docs string) (exit int) {
 			fmt.Printf("vector `%s`: the client has %x, and the page %x\n", name, got, wanted)
 		}
 	}
-	checkPackets(vectorsOf(docs+"/protocol.md"), expect)
-	checkViews(vectorsOf(docs+"/view-protocol.md"), expect)
+	checkPackets(vectorsOf(docs+"/protocol/protocol.md"), expect)
+	checkViews(vectorsOf(docs+"/protocol/view-protocol.md"), expect)
 	return
 }
 

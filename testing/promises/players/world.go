@@ -1,6 +1,6 @@
 package main
 
-// The backend of a living game, written from docs/world.md. It adds these kinds to the record:
+// The backend of a living game, written from docs/build/world.md. It adds these kinds to the record:
 //
 //	put        fact Client was given the value ID, or deleted if that is 0. Text is `confirmed`, or else `guarded` if it had `if_revision`
 //	fact       the API gave fact Client with the value ID and the revision Number, or lacked it if those are 0
@@ -53,6 +53,7 @@ type World struct {
 	SetAt, Updates   uint32
 	Slots            [4]Slot
 	Version, X, Wind uint64
+	Contact          [contacts]Contact
 	ReportCount      uint64
 	Reports          [reportSlots]Report
 }

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use surefoot_game::{Playtest, WorldTime};
 use surefoot_node::facts::{Fact, Facts};
-use surefoot_node::map::ServerId;
+use surefoot_node::map::{Peer, ServerId};
 
+use crate::plan::Story;
+use crate::server::Thread;
 use crate::world::{Event, World};
 
 /// Every server that runs has read a change by then.
 const READ_WITHIN: Duration = Duration::from_millis(100);
+const FIRST_READ_WITHIN: Duration = Duration::from_secs(4);
 /// In ticks.
 const DATED_AHEAD: u64 = 50;
 
@@ -56,9 +59,23 @@ impl<G: Playtest> World<G> {
         self.after(delay, Event::ChangeFacts);
     }
 
+    /// After a stop of everything, the store's last change may wait for shard 0 to confirm it.
+    pub fn give_first_facts(&mut self, me: Peer, thread: &mut Thread<G>) {
+        let has_facts = self.game.surroundings().is_some_and(|it| it.slots > 0);
+        if has_facts && self.plan.story == Story::Blackout && me.incarnation.0 > 1 {
+            let delay = self.rng.within(Duration::ZERO..=FIRST_READ_WITHIN);
+            thread.lacks_facts_until = self.now + delay;
+            self.after(delay, Event::ReadFacts(me.worker.server));
+        } else {
+            thread.worker.set_facts(self.facts.by_place.clone());
+        }
+    }
+
     pub fn read_facts(&mut self, server: ServerId) {
-        let facts = self.facts.by_place.clone();
+        let (facts, now) = (self.facts.by_place.clone(), self.now);
         let threads = self.server(server).process.iter_mut().flat_map(|it| &mut it.threads);
-        threads.for_each(|thread| thread.worker.set_facts(facts.clone()));
+        threads
+            .filter(|it| it.lacks_facts_until <= now)
+            .for_each(|thread| thread.worker.set_facts(facts.clone()));
     }
 }

@@ -39,8 +39,16 @@ impl<G: Playtest> World<G> {
     /// A restore is about to begin `era` in this shard.
     pub fn restore_game_events(&mut self, shard: ShardId, era: Era) {
         if self.game.events().is_some() {
-            let carried = CarriedEvents { events: events_in_backup(shard, era), dropped: 0 }.into();
-            self.ask(shard, Request::CarryEvents { shard, era, carried }, None);
+            let (mut events, may_be_late) = (events_in_backup(shard, era), self.rng.chance(0.5));
+            // Such a backup also has an event of each real player, from before any that it has had here.
+            let players = self
+                .backend
+                .newest
+                .keys()
+                .filter(|it| may_be_late && self.cluster.shard_of(**it) == shard);
+            events.extend(players.map(|it| Event::blank(*it, Tick(0), 0)));
+            let carried = CarriedEvents { events, dropped: 0 }.into();
+            self.ask(shard, Request::CarryEvents { shard, era, carried, may_be_late }, None);
         }
     }
 

@@ -315,7 +315,7 @@ impl<G: Playtest> World<G> {
             ) if self.now < self.nemesis.ends_at => {
                 self.ask(request.shard(&self.cluster), request, None);
             }
-            (Request::CarryEvents { shard, era, .. }, Response::Done) => {
+            (Request::CarryEvents { shard, era, .. }, Response::LeftOut(0)) => {
                 self.note_game_events_carried(shard, era)
             }
             (Request::Export { shard, after: None }, Response::Players(players)) => {

@@ -66,15 +66,13 @@ fn a_crowd_of_riders_is_shown_with_its_mounts() {
     check(Fixed { story: Some(Story::Riding), ..Fixed::default() }, 0..40);
 }
 
-/// About one seed in sixty shows it, so the sweep ends early.
 #[test]
-#[should_panic(expected = "first-steps-unfenced")]
-fn a_cheat_who_spawns_beside_a_guard_does_not_pass() {
-    let fixed = Fixed { contact: Some(Scene::Wall), ..Fixed::default() };
-    let summary = Simulator::<Skyreach>::new(fixed).sweep(168..800, 1);
-    for failure in summary.failures.values() {
-        assert!(!failure.verdict().contains("Sleeper"), "first-steps-unfenced: {failure}");
+fn no_cheat_keeps_the_guards_out_of_its_offers() {
+    // In these three, one who was spawned beside the guards once passed before its first offer.
+    for seed in [168, 177, 188] {
+        check(Fixed { contact: Some(Scene::Wall), ..Fixed::default() }, seed..seed + 1);
     }
+    check(Fixed { contact: Some(Scene::Cheats), ..Fixed::default() }, 0..24);
 }
 
 #[test]
@@ -165,6 +163,13 @@ fn a_loss_that_is_accepted_for_live_leaders_forks_nothing() {
 #[test]
 fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
     check(Fixed { story: Some(Story::Shortage), ..Fixed::default() }, 0..100);
+}
+
+#[test]
+#[should_panic(expected = "command-waits-out-faults")]
+fn a_command_is_not_kept_out_by_a_cut_just_after_a_restart_of_the_store() {
+    let verdict = Simulator::<Skyreach>::new(Fixed::default()).run(70_006_065).verdict();
+    assert!(!verdict.contains("kept out"), "command-waits-out-faults: {verdict}");
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub const TESTPMD: &str = "dpdk-testpmd";
 
 /// It has 32 ports, and each server takes two.
 const MOST_BEHIND_DPDK: u8 = 16;
-/// As `docs/memif.md` advises.
+/// As `docs/operate/memif.md` advises.
 const BUFFER_BYTES: u32 = 128;
 
 /// The sockets of some servers' links. Servers are counted from 0.

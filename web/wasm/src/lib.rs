@@ -2,6 +2,7 @@
 //!
 //! No rule and no protocol lives here: it only changes units, to metres and degrees.
 
+mod solid;
 mod world;
 
 use serde::Deserialize;
@@ -9,7 +10,12 @@ use skyreach::{Figure, Input, Skyreach, State};
 use surefoot::Appearance;
 use surefoot::web::{Page, Value, json};
 
+pub use self::solid::SolidPage;
+
+#[cfg(not(feature = "solid"))]
 surefoot::web::export_page!(SkyreachPage);
+#[cfg(feature = "solid")]
+surefoot::web::export_page!(SolidPage);
 
 /// What the wasm module exports.
 pub struct SkyreachPage;

@@ -1,5 +1,6 @@
 //! Runs a whole suite of the lab's trials at full size, and prints one line for each.
 
+mod contact_load;
 mod crowd;
 mod ferry;
 mod full_server;
@@ -49,7 +50,7 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     let is_contact = matches!(args.suite, Suite::Contact);
     let programs = match () {
         () if is_world => "puck-bin --bins --examples",
-        () if is_contact => "hockey-bin --bin hockey --examples",
+        () if is_contact => "hockey-bin --bins --examples",
         () => "skyreach-bin",
     };
     let programs = programs.split(' ');
@@ -140,7 +141,20 @@ impl Lab {
             let (passed, line) = ferry::ride(&self.root, &server, &page)?;
             return Ok(serde_json::json!({ "passed": passed, "line": line }));
         }
-        let program = self.target.join("release").join(if self.is_contact {
+        let pinned = |program: &str| {
+            let program = self.target.join("release").join(program);
+            let mut command =
+                Command::new(cores.map_or(program.as_path(), |_| Path::new("taskset")));
+            if let Some(cores) = cores {
+                command.args(["-c", cores]).arg(&program);
+            }
+            command
+        };
+        if self.is_contact && trial.name == contact_load::NAME {
+            let (passed, line) = contact_load::measure(|| pinned("hockey-lab"), &self.root, file)?;
+            return Ok(serde_json::json!({ "passed": passed, "line": line }));
+        }
+        let mut command = pinned(if self.is_contact {
             "examples/contact_trial"
         } else if trial.is_patch() {
             "surefoot-next-lab"
@@ -149,10 +163,6 @@ impl Lab {
         } else {
             "surefoot-lab"
         });
-        let mut command = Command::new(cores.map_or(program.as_path(), |_| Path::new("taskset")));
-        if let Some(cores) = cores {
-            command.args(["-c", cores]).arg(&program);
-        }
         if self.is_contact {
             let output = command.arg(&trial.name).output().context("cannot start the trial")?;
             fs::write(file.with_extension("log"), &output.stderr)?;

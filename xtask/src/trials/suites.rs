@@ -48,7 +48,7 @@ const SCALING: [(&str, &str); 2] = [
     ("+zones", "--servers 14 --zones 3 --followers 3 --sessions 2000 --backend doors --facts 1000"),
 ];
 /// These are played by Hockey's example `contact_trial`, and have no scenario.
-const CONTACT: &str = "wall cheats bystander shove gate passenger";
+const CONTACT: &str = "wall cheats bursts bystander shove gate passenger";
 /// The one trial that is played by browsers, and not by a lab.
 pub const FERRY: &str = "ferry";
 
@@ -73,7 +73,7 @@ pub enum Suite {
     World,
     /// Views in a crowd, at 100 ms with 1% loss. `crowd-square`, with 20,000 players, takes 32 cores.
     Crowd,
-    /// Hockey's walls, shoves, crowd and passenger, at 100 ms with 1% loss.
+    /// Hockey's walls, shoves, crowd and passenger, at 100 ms with 1% loss, and its capacity. `load` takes 24 cores.
     Contact,
     /// Puck's 14 servers become 6 and then 14 again, three times, while facts change.
     Scaling,
@@ -119,7 +119,7 @@ impl Suite {
                 vec![each("full-server", "", &super::full_server::flags(is_rehearsal))]
             }
             Suite::Crowd => super::crowd::TRIALS.map(|(it, flags)| each(it, "", flags)).into(),
-            Suite::Contact => vec![each(CONTACT, "", "")],
+            Suite::Contact => vec![each(super::contact_load::NAME, "", ""), each(CONTACT, "", "")],
             Suite::Patch => vec![patches()],
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),

@@ -7,7 +7,10 @@ use surefoot_game::Identity;
 use surefoot_wire::ShardId;
 
 use super::{AdminClient, AdminError};
-use crate::{EventsImport, ExportedFacts, Fact, FactsImport, Player, RestoreStart, UnreadEvents};
+use crate::{
+    EventsImport, EventsImported, ExportedFacts, Fact, FactsImport, Player, RestoreStart,
+    UnreadEvents,
+};
 
 impl AdminClient {
     /// Every fact, as they all were at one moment.
@@ -26,9 +29,9 @@ impl AdminClient {
         shard: ShardId,
         unread: &UnreadEvents,
         how: EventsImport,
-    ) -> Result<(), AdminError> {
+    ) -> Result<EventsImported, AdminError> {
         let path = format!("/v1/shards/{}/events", shard.0);
-        self.change(Method::PUT, &path, |it| it.query(&how).json(unread), Ok).map(drop)
+        self.change(Method::PUT, &path, |it| it.query(&how).json(unread), |it| it.json())
     }
 
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.

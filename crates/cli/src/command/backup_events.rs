@@ -44,7 +44,7 @@ pub fn restore(
                 .push(event.clone().into());
         }
     }
-    let (eras, mut kept) = (eras_after(client, after)?, 0);
+    let (eras, mut kept, mut late) = (eras_after(client, after)?, 0, 0);
     for (shard, all) in shards {
         let mut carried = CarriedEvents::default();
         carried.extend(all);
@@ -52,14 +52,23 @@ pub fn restore(
         let unread = UnreadEvents {
             events: carried.events.into_iter().map(|it| Event::new(it, None)).collect(),
             dropped: carried.dropped,
-            cursor: backup.get(&shard).and_then(|it| it.cursor.clone()),
+            // Any shard's says which cluster they are of.
+            cursor: backup.get(&shard).or(backup.values().next()).and_then(|it| it.cursor.clone()),
         };
         let how = EventsImport { era: eras[usize::from(shard.0)] };
-        client.import_events(shard, &unread, how).with_context(|| format!("shard {}", shard.0))?;
+        let imported = client.import_events(shard, &unread, how);
+        late += imported.with_context(|| format!("shard {}", shard.0))?.left_out as usize;
     }
     say(&format!(
-        "Restored {kept} unread events, unless the backup is of this cluster, which keeps its own."
+        "Restored {} unread events, unless the backup is of this cluster, which keeps its own.",
+        kept - late
     ))?;
+    if late > 0 {
+        say(&format!(
+            "{late} more are left out, because your backend may have read later events of their players. \
+             It is told of gaps, and the file still holds them."
+        ))?;
+    }
     match total - kept {
         0 => Ok(()),
         left => say(&format!(

@@ -14,6 +14,7 @@ mod store;
 mod summary;
 mod tester;
 mod up;
+mod up_dir;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;

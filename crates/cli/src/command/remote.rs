@@ -35,7 +35,7 @@ pub struct Remote {
     #[arg(long, env = "SUREFOOT_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
     /// Without --cluster: the directory of `surefoot up`
-    #[arg(long, default_value = up::DEFAULT_DIR)]
+    #[arg(long, default_value = super::up_dir::DEFAULT_DIR)]
     dir: PathBuf,
 }
 

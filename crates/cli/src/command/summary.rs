@@ -127,7 +127,7 @@ fn too_few_shards(shards: usize, workers: usize) -> Option<String> {
     (shards < LEAST_SHARDS_PER_WORKER * workers).then(|| {
         let usable_percent = 100 * shards / (shards.div_ceil(workers) * workers).max(1);
         format!(
-            "{shards} shards are too few for {workers} workers, which can be {usable_percent}% used at best, and share a crash unevenly. See \"Shards\" in docs/capacity.md."
+            "{shards} shards are too few for {workers} workers, which can be {usable_percent}% used at best, and share a crash unevenly. See \"Shards\" in docs/operate/capacity.md."
         )
     })
 }

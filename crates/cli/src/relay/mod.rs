@@ -1,4 +1,4 @@
-//! `surefoot relay`: a [`RelayIo`] for UDP players on each of a few threads. `docs/relays.md` is
+//! `surefoot relay`: a [`RelayIo`] for UDP players on each of a few threads. `docs/operate/relays.md` is
 //! its manual.
 //!
 //! The threads share nothing. Each has its own port, and is a relay in its own right.

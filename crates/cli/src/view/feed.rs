@@ -46,7 +46,7 @@ const SEARCH_EVERY: Duration = Duration::from_secs(1);
 const GATHER_FOR: Duration = Duration::from_millis(20);
 /// A server that frames leave out, and that none has named for this long, has left the cluster.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
-pub const QUEUED_FRAMES: usize = 256;
+const QUEUED_FRAMES: usize = 256;
 
 #[derive(Clone)]
 pub struct Feed {

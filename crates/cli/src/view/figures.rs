@@ -9,16 +9,16 @@ use surefoot_game::Time;
 use surefoot_view::{FigureNews, Figures};
 
 use super::board::Board;
-use super::feed::QUEUED_FRAMES;
 
 /// The servers' news of one round comes within about this of each other.
 const GATHER: Duration = Duration::from_millis(5);
+const QUEUED_NEWS: usize = 256;
 
 /// Takes each answer, with when it was asked for.
 pub type Indexer = SyncSender<(Time, FigureNews)>;
 
 pub fn start_indexer(board: Arc<Board>) -> Result<Indexer> {
-    let (indexer, news) = sync_channel(QUEUED_FRAMES);
+    let (indexer, news) = sync_channel(QUEUED_NEWS);
     let work = move || keep_indexing(&board, &news);
     std::thread::Builder::new().name("figures".into()).spawn(work)?;
     Ok(indexer)

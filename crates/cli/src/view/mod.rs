@@ -1,4 +1,4 @@
-//! `surefoot view`: the threads around [`surefoot_view`]. `docs/views.md` is its manual.
+//! `surefoot view`: the threads around [`surefoot_view`]. `docs/build/views.md` is its manual.
 //!
 //! ```text
 //!  servers ── HTTP ──▶ feed.rs ── snapshots ──▶ pass.rs ── UDP ──▶ clients

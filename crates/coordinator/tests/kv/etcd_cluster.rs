@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::wait_until;
 
-/// The settings that `docs/etcd.md` asks for.
+/// The settings that `docs/operate/etcd.md` asks for.
 const TIMING: [&str; 3] = ["--heartbeat-interval=50", "--election-timeout=300", "--pre-vote"];
 const PLAIN_PORT: u16 = 23790;
 const TLS_PORT: u16 = 23791;

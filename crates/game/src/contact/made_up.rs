@@ -30,7 +30,7 @@ pub(crate) fn step_in_made_up_crowd<G: Game>(game: &G, state: &mut G::State, inp
                 },
             }
         }));
-        let offer = Offer::choose(&contact, own, &mut nearest);
+        let offer = Offer::choose(&contact, own, &mut nearest, contact.reach_mm);
         offers.insert(DatedOffer { date, offer, ..DatedOffer::default() });
     }
     let name = offers.all().first().map_or(OfferName::NONE, |it| OfferName::of(it.date));

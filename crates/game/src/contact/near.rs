@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use super::fence::side_before;
 use super::plane::Flat;
 use super::slide::Limits;
 use super::{Body, Contact, Fence, Offer, OfferedBody};
@@ -98,6 +99,12 @@ impl<'a> Near<'a> {
         self.seen.map(|it| &it.own)
     }
 
+    /// The same bodies as [`Near::bodies`] gives, for far less, since it does not work out where they are now.
+    #[inline]
+    pub fn saved(&self) -> &'a [OfferedBody] {
+        self.seen.map_or(&[], |it| &it.bodies)
+    }
+
     /// The bodies around a player at `position_mm`, in order of ID.
     #[inline]
     pub fn bodies(&self, position_mm: [i64; 3]) -> impl Iterator<Item = NearBody<'a>> + use<'a> {
@@ -147,12 +154,8 @@ impl<'a> Near<'a> {
         let (predicted, seen_limits) = (limits.fit(movement_mm, &clip), limits.len());
         self.add_bodies(&mut limits, self.latest, position_mm, (self.contact.core_mm, reach));
         if let Some((fence, own)) = self.fence {
-            let offset = Flat::between(own.position_mm, position_mm);
-            // A player who is further off has been teleported.
-            if offset.length() <= self.contact.reach_mm.into() {
-                fence
-                    .limits(own, (offset, self.time))
-                    .for_each(|(away, room)| limits.add(away, room));
+            for (away, room) in fence.limits(own, (position_mm, self.time)) {
+                limits.add(away, room);
             }
         }
         if limits.len() == seen_limits || limits.allow(predicted) {
@@ -160,6 +163,19 @@ impl<'a> Near<'a> {
         }
         self.is_marked.set(true);
         limits.fit(movement_mm, &clip)
+    }
+
+    /// Whether nobody stands between two places, for a short move that does not [slide](Near::slide), such as
+    /// climbing onto a mount. A look at [`Near::bodies`] cannot tell, since a guard may have had no slot.
+    pub fn is_clear(&self, from_mm: [i64; 3], to_mm: [i64; 3]) -> bool {
+        let Some(Offer { own, fence, .. }) = self.seen else { return false };
+        let squared = |one, other| Flat::between(one, other).dot(Flat::between(one, other));
+        let is_inside = |at| fence.is_none_or(|it| it.rooms(own, (at, self.time)).is_some());
+        let is_between = |it: NearBody| {
+            let at = it.saved.position_mm;
+            it.is_level && squared(at, from_mm).max(squared(at, to_mm)) < squared(from_mm, to_mm)
+        };
+        is_inside(from_mm) && is_inside(to_mm) && !self.bodies(from_mm).any(is_between)
     }
 
     fn add_bodies(
@@ -174,6 +190,9 @@ impl<'a> Near<'a> {
             if body.is_level && body.offset.dot(body.offset) <= within * within {
                 let [x, z] = body.away();
                 limits.add(Flat(x, z), body.offset.length() - i64::from(width_mm));
+                if let Some((away, room)) = side_before(&self.contact, -body.offset) {
+                    limits.add(away, room);
+                }
             }
         }
     }

@@ -36,7 +36,7 @@ pub struct Offer {
     pub own: OfferedBody,
     /// At most [`MAX_BODIES`](super::MAX_BODIES), in order of ID.
     pub bodies: Vec<OfferedBody>,
-    /// If others had to be left out.
+    /// The ground on which there is no other body. `None` for a player who is not solid.
     pub fence: Option<Fence>,
 }
 
@@ -59,6 +59,14 @@ impl OfferedBody {
         Flat::of(self.body.velocity_mm.map(i64::from))
     }
 
+    /// Whether `other` is near enough to have a slot.
+    #[inline]
+    pub(super) fn reaches(&self, contact: &Contact, other: &OfferedBody) -> bool {
+        let along = |axis: usize| self.position_mm[axis].abs_diff(other.position_mm[axis]);
+        let squared: u64 = (0..3).map(|axis| along(axis).min(1 << 20).pow(2)).sum();
+        squared <= u64::from(contact.reach_mm).pow(2)
+    }
+
     /// How far it is above or below the heights at which it could touch `other`.
     pub(super) fn clearance_mm(&self, contact: &Contact, other: &OfferedBody) -> i64 {
         let apart = self.position_mm[1].abs_diff(other.position_mm[1]).min(u32::MAX.into());
@@ -67,28 +75,33 @@ impl OfferedBody {
 }
 
 impl Offer {
-    /// Fills the slots from the `nearest` bodies within reach that the player may touch, and fences off the
-    /// rest. There must be [`MAX_CANDIDATES`] of them, or else all. They are left in any order.
-    pub fn choose(contact: &Contact, own: OfferedBody, nearest: &mut [OfferedBody]) -> Offer {
-        let (mut chosen, mut fence) = (&mut *nearest, None);
-        if chosen.len() > contact.slots {
+    /// Fills the slots from the `nearest` bodies that are within reach, and fences off the rest. They must be all
+    /// that the player may touch short of `searched_mm`. Only the first [`MAX_CANDIDATES`] compete for the
+    /// slots. They are left in any order.
+    pub fn choose(
+        contact: &Contact,
+        own: OfferedBody,
+        nearest: &mut [OfferedBody],
+        searched_mm: u32,
+    ) -> Offer {
+        let candidates = nearest.iter().take(MAX_CANDIDATES).zip(0..);
+        let mut best = candidates.map(|(it, at)| u64::from(own.reaches(contact, it)) << at).sum();
+        if u64::count_ones(best) as usize > contact.slots {
             // A rank, the low bits of the ID and an index, in one word, which is far quicker to select by.
             // A tie goes by ID, so that the order of a search makes no difference.
-            let mut keys = [0; MAX_CANDIDATES];
-            let keys = &mut keys[..nearest.len().min(MAX_CANDIDATES)];
-            let ranked = ranks(contact, &own, nearest).into_iter().zip(&*nearest);
-            for ((key, (rank, body)), at) in keys.iter_mut().zip(ranked).zip(0..) {
-                *key =
-                    u64::from(rank.to_bits()) << 32 | u64::from((body.session.0 as u32) << 8) | at;
+            let (mut keys, ranks) = ([u64::MAX; MAX_CANDIDATES], ranks(contact, &own, nearest));
+            for at in ones(best) {
+                let id = (nearest[at].session.0 as u32) << 8;
+                keys[at] = u64::from(ranks[at].to_bits()) << 32 | u64::from(id) | at as u64;
             }
             keys.select_nth_unstable(contact.slots);
-            let best = keys[..contact.slots].iter().fold(0, |all, key| all | 1 << (key & 0xff));
-            // In this order, no swap moves a body that a later one needs.
-            ones(best).enumerate().for_each(|(to, from)| nearest.swap(to, from));
-            fence = Some(Fence::around(contact, &own, nearest));
-            chosen = &mut nearest[..contact.slots];
+            best = keys[..contact.slots].iter().fold(0, |all, key| all | 1 << (key & 0xff));
         }
+        // In this order, no swap moves a body that a later one needs.
+        ones(best).enumerate().for_each(|(to, from)| nearest.swap(to, from));
+        let (chosen, left_out) = nearest.split_at_mut(best.count_ones() as usize);
         chosen.sort_unstable_by_key(|it| it.session);
+        let fence = Some(Fence::around(contact, &own, left_out, searched_mm));
         Offer { own, bodies: chosen.to_vec(), fence }
     }
 

@@ -120,7 +120,8 @@ impl Offers {
     /// Those that are valid for the step which ends at `time`, newest first.
     #[inline]
     fn valid_at(&self, time: WorldTime) -> impl Iterator<Item = &DatedOffer> + Clone {
-        let due = &self.0[..self.0.partition_point(|it| it.date <= time)];
+        // Few are not yet due, and a binary search would fetch old ones from memory at every step.
+        let due = &self.0[..self.0.iter().rposition(|it| it.date <= time).map_or(0, |at| at + 1)];
         due.iter().rev().take_while(move |it| it.is_valid_at(time))
     }
 

@@ -4,8 +4,8 @@ use super::MAX_BODIES;
 use super::plane::Flat;
 use crate::fixed::ONE;
 
-/// Both offers' bodies, and a fence.
-const MOST_LIMITS: usize = 2 * MAX_BODIES + 8;
+/// Two for each of both offers' bodies, and a fence.
+const MOST_LIMITS: usize = 4 * MAX_BODIES + 8;
 const PASSES: usize = 4;
 
 /// Each says that the move's part along a direction is at least so much, in millimetres times [`ONE`].

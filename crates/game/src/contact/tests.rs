@@ -3,6 +3,7 @@ use crate::SessionId;
 use crate::fixed::{Rng, sqrt};
 
 const CONTACT: Contact = Contact::at(0, 0);
+const SEARCHED_MM: u32 = 60_000;
 const NOW: WorldTime = WorldTime(1_000);
 
 fn standing(id: u64, [x, z]: [i64; 2]) -> OfferedBody {
@@ -11,7 +12,7 @@ fn standing(id: u64, [x, z]: [i64; 2]) -> OfferedBody {
 
 fn offer(own: [i64; 2], others: &[[i64; 2]]) -> Offer {
     let mut others = Vec::from_iter((1..).zip(others).map(|(id, at)| standing(id, *at)));
-    Offer::choose(&CONTACT, standing(0, own), &mut others)
+    Offer::choose(&CONTACT, standing(0, own), &mut others, SEARCHED_MM)
 }
 
 fn distance(one: [i64; 3], other: [i64; 3]) -> i64 {
@@ -83,6 +84,61 @@ fn friends_who_fill_the_slots_do_not_hide_a_guard() {
     assert!(near.is_marked());
 }
 
+/// What is left of a move by a client that names no offer.
+fn unseen_slide(latest: &Offer, from: [i64; 3], by: [i64; 3]) -> [i64; 3] {
+    Near::seeing(CONTACT, NOW, None).knowing(latest, true).slide(from, by, |it| it)
+}
+
+#[test]
+fn no_move_leaves_the_ground_that_was_searched_and_none_begins_outside_it() {
+    let offer = offer([0, 0], &[[20_000, 0]]);
+    assert!(offer.bodies.is_empty());
+    assert_eq!(unseen_slide(&offer, [0; 3], [90_000, 0, 0]), [19_500, 0, 0]);
+    assert_eq!(unseen_slide(&offer, [-54_650, 0, 0], [-100, 0, 0]), [-50, 0, 0]);
+    for outside in [[19_501, 0, 5_000], [0, 0, 54_701], [9_000_000, 0, 0]] {
+        assert_eq!(unseen_slide(&offer, outside, [-100, 7, -100]), [0, 7, 0]);
+    }
+}
+
+/// The cheat chooses which guards have slots, and on which of its past places each offer is centred.
+#[test]
+fn no_choice_of_offers_lets_a_player_work_its_way_between_guards() {
+    let guards = Vec::from_iter((-9..=9).map(|it| standing((it + 10) as u64, [0, it * 800])));
+    for seed in 0..40 {
+        let (mut rng, mut at) = (Rng::new(seed), [-700, 0, 100]);
+        let mut past = vec![at];
+        for _ in 0..500 {
+            let [x, _, z] = past[past.len().saturating_sub(1 + rng.between(0, 1) as usize * 40)];
+            let contact = Contact { slots: rng.between(0, 1) as usize * 3, ..CONTACT };
+            let offer = Offer::choose(&contact, standing(0, [x, z]), &mut guards.clone(), 60_000);
+            let aim = rng.between(-400, 400);
+            for _ in 0..rng.between(1, 30) {
+                let wanted = [rng.between(0, 10), 0, (aim - at[2]).clamp(-20, 20)];
+                at = moved(at, unseen_slide(&offer, at, wanted));
+                past.push(at);
+                assert!(guards.iter().all(|it| distance(it.position_mm, at) >= 498), "{at:?}");
+            }
+        }
+        assert!(past.iter().any(|it| it[0] > -450), "it has come up to them");
+    }
+}
+
+#[test]
+fn the_way_to_a_mount_is_not_clear_past_a_guard_who_has_a_slot_or_has_none() {
+    let (rider, mount, beside) = ([-447, 0, 0], [447, 0, 0], [-447, 0, -100]);
+    for friends in [0, 12] {
+        let others = [vec![[0, -400], [0, 400]], vec![[-900, 0]; friends]].concat();
+        let mut offer = offer([-447, 0], &others);
+        if friends > 0 {
+            let guards = [standing(1, [0, -400]), standing(2, [0, 400])];
+            offer.bodies.retain(|it| it.session.0 > 2);
+            offer.fence = Some(Fence::around(&CONTACT, &offer.own, &guards, SEARCHED_MM));
+        }
+        let near = Near::seeing(CONTACT, NOW, Some(&offer));
+        assert!(!near.is_clear(rider, mount) && near.is_clear(rider, beside));
+    }
+}
+
 #[test]
 fn the_slots_go_to_those_who_come_closest() {
     let mut rng = Rng::new(1);
@@ -90,7 +146,7 @@ fn the_slots_go_to_those_who_come_closest() {
         let mut order = Vec::from_iter(1..=33);
         order.sort_by_cached_key(|_| rng.roll());
         let mut all = Vec::from_iter(order.iter().map(|it| standing(*it, [0, *it as i64 * 300])));
-        let offer = Offer::choose(&CONTACT, standing(0, [0, 0]), &mut all);
+        let offer = Offer::choose(&CONTACT, standing(0, [0, 0]), &mut all, SEARCHED_MM);
         assert!(offer.bodies.iter().map(|it| it.session.0).eq(1..=8));
         assert_eq!(offer.fence.unwrap().sides[2].clear_mm, 9 * 300 - 500);
     }
@@ -107,10 +163,12 @@ fn no_numbers_overflow() {
             position_mm: [any(64), any(13), any(24)],
             body: Body { velocity_mm: [(); 3].map(|()| any(16) as i16), data: [0; 6] },
         };
-        let offer = Offer::choose(&CONTACT, body(0), &mut Vec::from_iter((1..=33).map(&mut body)));
+        let (own, mut others) = (body(0), Vec::from_iter((1..=33).map(&mut body)));
+        let offer = Offer::choose(&CONTACT, own, &mut others, any(64) as u32);
         let (from, by) = ([any(64), 0, any(24)], [any(64), any(64), any(64)]);
         let near = Near::seeing(CONTACT, NOW, Some(&offer)).knowing(&offer, true);
         near.slide(from, by, |it| it);
+        near.is_clear(from, by);
         near.bodies(from).for_each(|it| _ = (it.away(), it.gap_mm()));
     }
 }

@@ -1,6 +1,6 @@
 //! Frames through memory that is shared with a data plane, such as DPDK or VPP, which owns the NIC.
 //!
-//! `docs/memif.md` has the whole picture.
+//! `docs/operate/memif.md` has the whole picture.
 
 mod bell;
 mod handshake;

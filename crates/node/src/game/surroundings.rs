@@ -33,14 +33,18 @@ pub(crate) struct Briefing<'a> {
 }
 
 impl Briefing<'_> {
+    /// What the player's time is to be set to before the step, if `known` will not do.
+    #[inline]
+    pub fn new_time(&self, known: WorldTime) -> Option<WorldTime> {
+        let (time, may_trail) = (self.time?, TRAILS_WHEN_SLOWED * u64::from(self.is_slowed));
+        (known + may_trail < time || self.is_arriving && known > time + WRONGLY_AHEAD)
+            .then(|| time + SLACK)
+    }
+
     #[inline]
     pub fn give<G: Game>(&self, game: &G, state: &mut G::State) {
-        let known = self.layout.time(bytes_of(state));
-        let may_trail = TRAILS_WHEN_SLOWED * u64::from(self.is_slowed);
-        if let Some(time) = self.time
-            && (known + may_trail < time || self.is_arriving && known > time + WRONGLY_AHEAD)
-        {
-            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(time + SLACK));
+        if let Some(time) = self.new_time(self.layout.time(bytes_of(state))) {
+            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(time));
         }
         if let Some(facts) = self.facts.filter(|_| self.layout.slots > 0) {
             self.compare(facts, game.position(state), bytes_of_mut(state));

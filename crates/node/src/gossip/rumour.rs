@@ -131,7 +131,7 @@ impl Rumour {
         }
         out.put_varint((round - self.reported_in) << 1 | u64::from(has_report));
         if has_report {
-            write_load(&self.load, out);
+            write_load(self.load, out);
             self.trouble.write(out);
             out.put_varint(self.era_sum);
         }
@@ -210,27 +210,31 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
     Ok((peer, Told::Up { round, reported_in, report }))
 }
 
-fn write_load(load: &Load, out: &mut Vec<u8>) {
-    let flags = [
-        load.lacks_date,
-        load.is_drained,
-        load.is_patching,
-        load.is_saving,
-        load.has_slow_disk,
-        load.lacks_room,
-        load.is_spare,
-        load.on_time_limit.is_some(),
-        load.shard_limit.is_some(),
-        load.has_shed,
-        load.calm,
-        load.is_losing,
-        load.is_in_use,
-        load.outvoted,
-        load.lacks_coordinator,
-    ];
-    for flags in flags.chunks(8) {
-        out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
-    }
+/// A load's flags, lowest bit first. Two say whether it `has` its limits.
+fn flags<'a>(load: &'a mut Load, has: &'a mut [bool; 2]) -> [&'a mut bool; 15] {
+    let [has_on_time_limit, has_shard_limit] = has;
+    [
+        &mut load.lacks_date,
+        &mut load.is_drained,
+        &mut load.is_patching,
+        &mut load.is_saving,
+        &mut load.has_slow_disk,
+        &mut load.lacks_room,
+        &mut load.is_spare,
+        has_on_time_limit,
+        has_shard_limit,
+        &mut load.has_shed,
+        &mut load.calm,
+        &mut load.is_losing,
+        &mut load.is_in_use,
+        &mut load.outvoted,
+        &mut load.lacks_coordinator,
+    ]
+}
+
+fn write_load(mut load: Load, out: &mut Vec<u8>) {
+    let has = &mut [load.on_time_limit.is_some(), load.shard_limit.is_some()];
+    out.put_u16(flags(&mut load, has).iter().rfold(0, |bits, it| bits << 1 | u16::from(**it)));
     out.put_u8(load.condition as u8);
     out.put_varint(load.sessions);
     out.put_varint(load.shards);
@@ -254,24 +258,9 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
-    let flags = u16::from_le_bytes([reader.u8()?, reader.u8()?]);
-    let [
-        lacks_date,
-        is_drained,
-        is_patching,
-        is_saving,
-        has_slow_disk,
-        lacks_room,
-        is_spare,
-        is_limited,
-        has_shard_limit,
-        has_shed,
-        calm,
-        is_losing,
-        is_in_use,
-        outvoted,
-        lacks_coordinator,
-    ] = std::array::from_fn(|bit| flags >> bit & 1 == 1);
+    let (bits, mut load, mut has) = (reader.u16()?, Load::default(), [false; 2]);
+    flags(&mut load, &mut has).into_iter().zip(0..).for_each(|(it, at)| *it = bits >> at & 1 == 1);
+    let [is_limited, has_shard_limit] = has;
     Ok(Load {
         condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         sessions: reader.varint()?,
@@ -281,11 +270,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         lateness: LateShare(reader.u8()?),
         on_time_limit: is_limited.then(|| reader.varint()).transpose()?,
         shard_limit: has_shard_limit.then(|| reader.varint()).transpose()?,
-        has_shed,
         level: reader.u8()?,
-        calm,
-        is_losing,
-        is_in_use,
         busy_percent: reader.u8()?,
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         unsaved: reader.varint()?,
@@ -296,18 +281,10 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         },
         lease_quorum: reader.varint()?,
         departures: reader.varint()?,
-        outvoted,
         followers: reader.u8()?,
-        lacks_coordinator,
         punctuality: read_punctuality(reader)?,
         takeover_pause_ms: reader.varint()?,
-        lacks_date,
-        is_drained,
-        is_patching,
-        is_saving,
-        has_slow_disk,
-        lacks_room,
-        is_spare,
+        ..load
     })
 }
 

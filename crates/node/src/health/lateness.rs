@@ -315,10 +315,13 @@ impl Lateness {
         let due = intake.inputs as f64 / f64::from(playing_share);
         let has_left = intake.released >= intake.replies;
         let held = if has_left { intake.released_at } else { now } - intake.read_at;
-        let cause = self.own_trouble().unwrap_or(match held_back[0] < 1.0 {
+        // An ack that comes during a pass waits for its end, which is no fault of the follower or the link.
+        let unread = pass.worked.min(held);
+        let trouble = self.own_trouble().filter(|it| *it != LateCause::Link || unread < ECHO_SLACK);
+        let cause = trouble.unwrap_or(match held_back[0] < 1.0 {
             true if is_short_of_network => LateCause::Link,
             true => LateCause::Behind,
-            false if intake.read_at - intake.first_at > held => LateCause::Behind,
+            false if intake.read_at - intake.first_at + unread > held - unread => LateCause::Behind,
             false => slow_commit(pass),
         });
         self.count(due, (due - on_time).max(0.0), cause);

@@ -35,7 +35,7 @@ const BURST_ENDS_WITHIN: Duration = Duration::from_secs(3);
 const NOISE_ENDS_WITHIN: Duration = Duration::from_secs(4);
 /// In a noisy fleet, a step is one part in so many of the mean worker's load, or else one shard. Each next one is twice as large.
 const STEPS: u32 = 8;
-/// A worker that is held up for this share of the short proof leaves in one step.
+/// A worker that is late for this share of the short proof gives up all that it must at once, even in noise.
 const MOSTLY: f32 = 0.55;
 /// After a step down, a worker takes nothing for this long.
 const RESTS_FOR: Duration = Duration::from_secs(20);
@@ -122,7 +122,7 @@ impl OnTimeLimit {
             self.limit.take_if(|it| *it > 0 && (load.sessions <= *it || !self.is_late_alone));
         }
         let wanted = self.wanted(now, most, load, view).filter(|_| is_late_now);
-        let wanted = wanted.and_then(|it| match is_noisy {
+        let wanted = wanted.and_then(|it| match is_noisy && self.mean(SHORT_PROOF) <= MOSTLY {
             true => self.step_down(now, most, load, view),
             false => Some(it),
         });
@@ -151,7 +151,7 @@ impl OnTimeLimit {
             None => self.raise(now, (load.sessions, affordable), view),
         }
         (load.lateness, load.on_time_limit) = (LateShare::of(self.mean(JUDGED)), self.limit);
-        load.shard_limit = Some(self.proven_room(now, load, view)).filter(|_| is_noisy);
+        load.shard_limit = is_noisy.then_some(self.proven_room(now, load, view));
         let is_recent = self.was_lowered_within(now, RESTS_FOR + RETURN_IN_STEPS_WITHIN);
         self.lowerings *= u32::from(is_recent);
         let is_returning = self.raised_at.is_some_and(|at| now - at < RETURN_WITHIN);
@@ -160,13 +160,11 @@ impl OnTimeLimit {
 
     /// On a shared machine, stalls and a late link grow with the load too, so a few players fewer may mend them.
     fn step_down(&self, now: Time, most: f32, load: &Load, view: &ClusterView) -> Option<u32> {
-        let held_up = self.history.iter().take(SHORT_PROOF).map(|it| it.held_up).sum::<f32>();
         // Every such machine has bad seconds.
         let goes_on =
             self.has_been_late_for(now, NOISE_ENDS_WITHIN) && self.mean(SHORT_PROOF) > most;
         let step = (view.mean_sessions() / STEPS).max(1) << self.lowerings.min(MOST_DOUBLINGS);
         match () {
-            _ if held_up > MOSTLY * SHORT_PROOF as f32 => Some(0),
             _ if !goes_on => None,
             _ if load.shards <= 1 => Some(0),
             _ => Some(load.sessions.saturating_sub(step)),
@@ -352,6 +350,13 @@ mod tests {
     }
 
     #[test]
+    fn among_noisy_machines_one_that_is_mostly_behind_gives_half_at_once() {
+        let mut rig = Rig::new();
+        rig.run(30, 0.05, |_| BEHIND);
+        assert_eq!(rig.1.sessions, 50);
+    }
+
+    #[test]
     fn among_noisy_machines_only_the_better_half_takes_shards_and_a_step_at_a_time() {
         let (mut rig, late) = (Rig::new(), |all| move |_| Late { held_up: 0.0, all });
         let mut room = |shards, intervals, usual, share| {
@@ -370,6 +375,24 @@ mod tests {
     fn a_worker_that_is_behind_keeps_all_while_a_third_of_the_others_are_short_too() {
         let mut rig = Rig(OnTimeLimit::default(), load(), Time(0), |it| it.calm = false);
         assert_eq!(rig.run(200, 0.0, |_| BEHIND), None);
+    }
+
+    #[test]
+    fn a_worker_that_is_stopped_keeps_all_while_most_of_the_others_are_short_too() {
+        let limit_beside = |short: u16| {
+            let view = ClusterView::in_use(&[0, 1, 2, 3].map(|server| {
+                let worker = WorkerId { server: ServerId(server), index: 0 };
+                let load = Load { calm: server + short < 4, ..load() };
+                (Peer { worker, incarnation: Incarnation(1) }, load)
+            }));
+            let (mut limit, mut load) = (OnTimeLimit::default(), load());
+            for nth in 1..=100 {
+                limit.measure(INTERVAL, STOPPED);
+                limit.review(Time(0) + INTERVAL * nth, &mut load, &view, false);
+            }
+            load.on_time_limit
+        };
+        assert_eq!([1, 2].map(limit_beside), [Some(0), None]);
     }
 
     #[test]

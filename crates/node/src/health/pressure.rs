@@ -34,6 +34,8 @@ pub(crate) struct Pressure {
     pub excess: f32,
     /// Whether a queue stood in this very interval, or a policer was overrun.
     pub is_congested: bool,
+    /// Whether that queue was long, or it was a policer.
+    pub is_overfull: bool,
     /// How many sessions have filled its network, if more players have lately done that.
     pub link_limit: Option<u32>,
     pub cpu: Strain,
@@ -58,7 +60,7 @@ pub(crate) struct Reactions {
     pub excuses_peers: bool,
     /// Whether a shard that cannot save tells its clients to send next to nothing, so that the log gets through.
     pub hushes_clients: bool,
-    /// How many logins it begins in an interval, for each of its sessions, if that is limited. Each logs a whole state.
+    /// The fewest logins that it begins in an interval, for each session, if they are limited. Each logs a whole state.
     pub logins_per_session: Option<f32>,
     /// For how long a few bytes for a peer may wait, so that they share a datagram with more.
     pub small_datagrams_wait: Duration,
@@ -75,7 +77,7 @@ pub(crate) struct Reactions {
 impl Pressure {
     /// The table.
     pub fn reactions(self) -> Reactions {
-        let Pressure { level, excess, cpu, network, link_limit, is_congested } = self;
+        let Pressure { level, excess, cpu, network, link_limit, is_congested, .. } = self;
         let is_link_overrun = network == Strain::Short && level == TOP_LEVEL;
         let sheds_for_network = network == Strain::Short && excess > 0.0;
         Reactions {

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use enum_map::{Enum, EnumMap};
+use serde::{Deserialize, Serialize};
 
 use crate::tuning::{COPY_CEILING_BYTES_PER_S, COPY_FLOOR_BYTES_PER_S, INTERVAL, MAX_COPIES};
 
@@ -28,8 +29,7 @@ const YIELDING_STEPS_PER_MS: usize = DEFERRED_STEPS_PER_MS / 8;
 const MOST_CATCH_UP: Duration = Duration::from_millis(4);
 
 /// Why a shard is copied, from the most urgent down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, strum::FromRepr)]
-#[repr(u8)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// Players are waiting for it, so it is held back by nothing but its window.
     Takeover,

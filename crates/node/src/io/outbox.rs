@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use surefoot_game::{SessionId, Tick};
 use surefoot_wire::address::{AddressTag, Likeness};
@@ -16,7 +17,7 @@ use crate::map::{Cluster, Proposal, WorkerId};
 use crate::store;
 
 /// Where a player's packets come from and replies go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlayerAddress {
     /// The player's own address, or its relay's.
     pub socket: SocketAddr,
@@ -24,6 +25,7 @@ pub struct PlayerAddress {
     pub connection_id: Option<NonZeroU32>,
     /// The follower that carries its packets, if they cannot go straight. This is not replicated:
     /// each new leader tries the direct path first.
+    #[serde(skip)]
     pub carrier: Option<WorkerId>,
 }
 

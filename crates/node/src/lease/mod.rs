@@ -226,28 +226,12 @@ mod tests {
     use super::*;
     use crate::gossip::Gossip;
     use crate::io::outbox::Datagrams;
-    use crate::map::{Incarnation, Ports};
-    use crate::settings::{Keys, Settings};
+    use crate::settings::Keys;
 
     /// How many of so many servers are asked in each tick of a round. An answer waits from `awaited_at`.
     fn asked_by_tick(servers: u16, awaited_at: u32) -> Vec<usize> {
-        let members = Vec::from_iter((0..servers).map(|id| {
-            let at = ([127, 0, 0, 1], id).into();
-            Member {
-                id: ServerId(id),
-                incarnation: Incarnation(1),
-                zone: String::new(),
-                admin: at,
-                workers: vec![Ports { players: at, players_ipv6: None, peers: at }],
-                departures: Default::default(),
-            }
-        }));
-        let (me, lease) = (members[0].peers().next().unwrap().0, Lease::new(Time(0)));
-        let (mut gossip, mut links) = (Gossip::new(me, 1), Links::new(me, &Settings::default(), 0));
-        for member in &members {
-            gossip.admit(Time(0), member);
-            links.connect(Time(0), member);
-        }
+        let (gossip, mut links) = Gossip::of_fleet(servers, 1).next().unwrap();
+        let lease = Lease::new(Time(0));
         let keys = Keys::new(1, &[Secret([1; 32])], &[Secret([1; 32])]).unwrap().peers;
         let (mut renewal, began) = (LeaseRenewal::default(), Time(0) + LEASE / 3);
         renewal.ask_if_due(began, gossip.view(), lease);

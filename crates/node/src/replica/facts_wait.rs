@@ -5,16 +5,14 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::Game;
 
 use super::local::Replica;
 use crate::context::Env;
 use crate::io::outbox::Outbox;
 
 /// After this long, the players play on with the facts that they know.
-const PATIENCE: Duration = Duration::from_millis(400);
-/// The same for a worker with no facts at all. Its server has just started, and so may shard 0's have.
-const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_millis(400);
 
 impl<G: Game> Replica<G> {
     fn lacks_facts(&self, env: &Env<G>) -> bool {
@@ -27,12 +25,6 @@ impl<G: Game> Replica<G> {
     pub fn ask_for_facts(&self, env: &Env<G>, out: &mut Outbox) {
         let needed = self.lacks_facts(env).then_some(self.sessions.facts_read);
         out.needs_facts = out.needs_facts.max(needed);
-    }
-
-    /// The candidate has been ready to lead since `ready_at`.
-    pub fn begin_awaiting_facts(&mut self, env: &Env<G>, ready_at: Time) {
-        let patience = if env.facts.is_some() { PATIENCE } else { FIRST_PATIENCE };
-        self.facts_awaited_until = ready_at + patience;
     }
 
     #[inline(always)]

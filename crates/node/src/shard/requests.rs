@@ -27,11 +27,11 @@ impl<G: Game> Shard<G> {
         self.carrier.handle_inputs((&mut self.core, cx), from, packet, out)
     }
 
-    /// `encrypted` is the Join as it came.
     pub fn connection(&self, slot: Slot) -> Option<Connection> {
         self.core.replica.as_ref()?.sessions.get(slot)?.connection
     }
 
+    /// `encrypted` is the Join as it came.
     pub fn handle_login(
         &mut self,
         cx: &mut Context<G>,

@@ -1,5 +1,6 @@
 //! For which of a worker's incarnations its replica can answer.
 
+use serde::{Deserialize, Serialize};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
@@ -7,7 +8,7 @@ use crate::map::Incarnation;
 
 /// From which incarnation on a replica has every entry that its worker acked. Earlier ones may have
 /// acked more than their disk kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Continuity {
     /// By the word of its disk. That may be an old disk, put back by mistake.
     pub claimed_since: Incarnation,

@@ -59,8 +59,7 @@ impl Departures {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Departures, Rejected> {
-        let count: u64 = reader.varint()?;
-        let departures = (0..count).map(|_| Ok((SessionId(reader.u64()?), reader.varint()?)));
-        departures.collect::<Result<_, _>>().map(Departures)
+        let all = reader.list(|it| Ok((SessionId(it.u64()?), it.varint()?)))?;
+        Ok(Departures(all.into_iter().collect()))
     }
 }

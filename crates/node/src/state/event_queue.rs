@@ -48,7 +48,7 @@ impl EventQueue {
         }
         let EventPage { events, dropped, .. } = self.page(usize::MAX, era, era);
         all.extend(CarriedEvents { events, dropped });
-        self.acknowledged.count = EventCursor::count_after_carrying(era);
+        self.acknowledged.count = self.acknowledged.count_after_carrying(era);
         let gap = all.dropped.min(MOST_CARRIED_GAP);
         let first = self.acknowledged.count + gap + 1;
         self.events = (first..).zip(all.events).collect();

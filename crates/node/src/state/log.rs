@@ -2,16 +2,17 @@
 
 use std::ops::{Add, Sub};
 
+use serde::{Deserialize, Deserializer, Serialize, de};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Epoch, Rejected};
 
 /// A place in a shard's log, in bytes from its very beginning.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LogOffset(pub u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogOffset(#[serde(deserialize_with = "deserialize_offset")] pub u64);
 
 /// How far a log has got. Only one leader writes in each epoch, so two logs that share a position
 /// are the same up to it, and the log with the highest position holds all that was committed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position {
     /// The epoch of the last entry.
     pub epoch: Epoch,
@@ -33,9 +34,10 @@ pub(crate) struct Log {
 impl LogOffset {
     pub const START: LogOffset = LogOffset(0);
 
+    /// Leaves room to add any length without overflow.
     #[inline]
     pub fn read(reader: &mut Reader) -> Result<LogOffset, Rejected> {
-        read_offset(reader).map(LogOffset)
+        reader.varint::<i64>().map(|it| LogOffset(it.unsigned_abs()))
     }
 
     /// How many bytes it is past `earlier`, or `None` if it is before that.
@@ -75,9 +77,9 @@ impl Position {
     }
 }
 
-/// Leaves room to add any length without overflow.
-pub(crate) fn read_offset(reader: &mut Reader) -> Result<u64, Rejected> {
-    reader.varint::<i64>().map(i64::unsigned_abs)
+/// With the bound of [`LogOffset::read`].
+pub(crate) fn deserialize_offset<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    i64::try_from(u64::deserialize(from)?).map(i64::unsigned_abs).map_err(de::Error::custom)
 }
 
 impl Log {

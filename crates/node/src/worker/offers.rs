@@ -8,6 +8,13 @@ use crate::io::outbox::Outbox;
 use crate::serve::input::offers;
 
 impl<G: Game> Worker<G> {
+    /// For a checker: the offers that each marked step has gone by since the last call, as
+    /// [`surefoot_wire::offer::read_marked_step`] reads them. They are kept only after a call that `wants_more`.
+    pub fn take_marked_steps(&mut self, wants_more: bool) -> Vec<u8> {
+        std::mem::replace(&mut self.cx.io.marked_steps, wants_more.then(Vec::new))
+            .unwrap_or_default()
+    }
+
     /// Takes offers. Any for a player whom this worker does not lead is counted and dropped.
     /// Those of one shard cost least if they come together.
     pub fn handle_offers(

@@ -110,12 +110,13 @@ fn after_a_stop_of_everything_shard_0_answers_for_the_head_before_its_players_st
     (0..SERVERS).for_each(|it| cluster.stop(it));
     cluster.run(10);
     let before = confirmed(&cluster);
+    cluster.servers.iter_mut().for_each(|it| it.is_yet_to_read_facts = true);
     (0..SERVERS).for_each(|it| cluster.start(it));
     cluster.run_until(|it| it.placement.1.era > before.0.era() && it.placement.1.claim.is_none());
     cluster.run(5);
     let head = answer(&mut cluster, Request::FactsHead(FactsOffer::default()));
     assert!(matches!(head, Response::FactsHead(_)), "{head:?}");
-    cluster.run(50);
+    (0..3).for_each(|_| cluster.run(100));
     let command = Request::Command { session: SessionId(10), key: 1, bytes: [0; _] };
     let refusal = answer(&mut cluster, command);
     assert!(matches!(refusal, Response::Failed(Failure::Busy)), "{refusal:?}");

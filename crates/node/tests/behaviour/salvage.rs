@@ -213,7 +213,7 @@ fn incident_after_a_salvage(is_stored_later: bool) -> (Incident, Tick) {
     log_in(&mut cluster);
     let leader = cluster.leader();
     for pass in 0..20 {
-        cluster.servers[leader].quirk = Some(&PANICS).filter(|_| pass == 5);
+        cluster.servers[leader].quirk = (pass == 5).then_some(&PANICS);
         cluster.run(1);
         cluster.to_peers.clear();
     }
@@ -500,7 +500,7 @@ fn no_blow_at_any_pass_of_the_lifts_loses_or_repeats_anything() {
         assert!(applied[0].1.tick.era() > Era(0), "{why}");
         for session in crowd {
             let pending = read(&mut cluster, session).map(|it| it.commands.unwrap().pending.len());
-            assert_eq!(pending, Some(1).filter(|_| !session.0.is_multiple_of(5)), "{why}");
+            assert_eq!(pending, (!session.0.is_multiple_of(5)).then_some(1), "{why}");
         }
         assert!(cluster.store.contents.rows().all(|it| it.tick.era() > Era(0)), "{why}");
     }

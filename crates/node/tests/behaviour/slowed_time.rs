@@ -17,7 +17,7 @@ fn time_percents(cluster: &Cluster) -> (u8, u8) {
 
 /// Every server's receive queue is full from now on. Until all clients know of the slowed time, it loses
 /// all packets but the last player's, so the others can only be told unasked.
-fn slowed() -> Cluster {
+pub fn slowed() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
     // The checker holds the world's time against this date.

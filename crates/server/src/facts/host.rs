@@ -231,7 +231,7 @@ impl Host for Server {
         self.hub.translator.releases()
     }
 
-    fn publish(&self, facts: Arc<Facts>) {
+    fn publish(&self, facts: Option<Arc<Facts>>) {
         self.hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
     }
 }

@@ -5,7 +5,7 @@ mod host;
 mod note;
 mod peers;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::executor::block_on;
@@ -19,17 +19,19 @@ use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 
 /// It is set if the game has facts.
-#[derive(Default)]
-pub struct Handle(OnceLock<Arc<Service<Server>>>);
+#[derive(Clone)]
+pub struct Handle(Option<Arc<Service<Server>>>);
 
 impl Handle {
     pub fn get(&self) -> Answer<&Arc<Service<Server>>> {
-        self.0.get().ok_or_else(|| Refusal::bad_request("this game's state has no room for facts"))
+        self.0
+            .as_ref()
+            .ok_or_else(|| Refusal::bad_request("this game's state has no room for facts"))
     }
 
     /// Why this server can neither list nor change facts, if it cannot.
     pub fn trouble(&self) -> Option<String> {
-        self.0.get()?.trouble()
+        self.0.as_ref()?.trouble()
     }
 }
 
@@ -41,10 +43,10 @@ impl From<surefoot_facts::Refusal> for Refusal {
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
 /// facts, or the first attempt to read them has failed.
-pub fn start(hub: &Arc<Hub>) -> Result<()> {
-    let Some(layout) = hub.rules.facts() else { return Ok(()) };
+pub fn start(hub: &Arc<Hub>) -> Result<Handle> {
+    let Some(layout) = hub.rules.facts() else { return Ok(Handle(None)) };
     let (facts, mut keeper) = Service::new(Server::new(hub), layout);
-    let facts = hub.facts.0.get_or_init(|| facts.into());
+    let facts = &Arc::new(facts);
     block_on(keeper.start(facts));
     for worker in &hub.workers {
         let (facts, mut needed) = (facts.clone(), worker.needs_facts.subscribe());
@@ -57,7 +59,8 @@ pub fn start(hub: &Arc<Hub>) -> Result<()> {
     let follower = facts.clone();
     tokio::spawn(async move { follower.follow_head().await });
     spawn("facts-loans", facts, |facts| block_on(facts.keep_borrowing()))?;
-    spawn("facts", facts, move |facts| block_on(keeper.run(facts)))
+    spawn("facts", facts, move |facts| block_on(keeper.run(facts)))?;
+    Ok(Handle(Some(facts.clone())))
 }
 
 fn spawn(

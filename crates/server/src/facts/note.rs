@@ -24,7 +24,7 @@ pub(super) struct Note {
 #[serde(untagged)]
 enum Noted {
     Tip(u64, u64),
-    /// Builds up to `5205a21d` had no terms.
+    /// Releases up to 0.7 had no terms.
     Position(u64),
 }
 

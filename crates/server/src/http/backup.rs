@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use surefoot_facts::{Edit, Mirror, Value};
 use surefoot_game::{Identity, Region, SessionId};
 use surefoot_node::admin::{self, Failure, Request, Response};
@@ -13,7 +13,7 @@ use surefoot_store::FactsPort;
 use surefoot_wire::ShardId;
 
 use super::asking::{ask, check_bulk};
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use super::facts::{Key, edits, receipt};
 use super::store_loss::with_store;
 use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
@@ -26,11 +26,14 @@ use crate::hub::problem::{Answer, Refusal};
 /// If a patch has left the game with no room for facts, these are the ones that the store still keeps.
 #[utoipa::path(get, path = "/v1/export-facts", tag = "backup",
     responses((status = 200, body = ExportedFacts)))]
-pub async fn export_facts(State(hub): Shared) -> Answer<Json<ExportedFacts>> {
+pub async fn export_facts(
+    State(hub): Shared,
+    Extension(service): Facts,
+) -> Answer<Json<ExportedFacts>> {
     if let Some(layout) = hub.rules.facts() {
         return Ok(Json(ExportedFacts {
             slots: layout.slots,
-            facts: hub.facts.get()?.read(list).await?,
+            facts: service.get()?.read(list).await?,
         }));
     }
     let mirror = with_store(&hub, read_unused_facts).await?;
@@ -57,7 +60,7 @@ fn read_unused_facts(hub: &Hub) -> Result<Mirror, surefoot_store::Error> {
 #[utoipa::path(post, path = "/v1/try-facts", tag = "backup", request_body = Vec<Fact>,
     responses((status = 200, body = BTreeMap<String, String>)))]
 pub async fn try_facts(
-    State(hub): Shared,
+    Extension(service): Facts,
     Json(facts): Json<Vec<Fact>>,
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(facts.len())?;
@@ -65,7 +68,7 @@ pub async fn try_facts(
         (name, Value { region: Region { min_mm, max_mm }, game_version, bytes: hex })
     };
     let (names, values): (Vec<_>, Vec<_>) = facts.into_iter().map(split).unzip();
-    let faults = match hub.facts.get().cloned() {
+    let faults = match service.get().cloned() {
         Ok(facts) => {
             facts.check_confirmable().await?;
             let faults = tokio::task::spawn_blocking(move || facts.faults_of(&values)).await;
@@ -149,15 +152,17 @@ fn needs_migration(saved: &Player, present: &admin::Player) -> bool {
     responses((status = 204), (status = 409, description = "Too many facts would be in one place")))]
 pub async fn import_facts(
     State(hub): Shared,
+    Extension(service): Facts,
     Query(FactsImport { may_crowd }): Query<FactsImport>,
     headers: HeaderMap,
     Json(facts): Json<Vec<Fact>>,
 ) -> Answer<StatusCode> {
     check_bulk(facts.len())?;
+    let service = service.get()?;
     let asked = facts.iter().map(|it| (it.name.clone(), Some(it.into()))).collect();
     let mut all = receipt(&headers, &(may_crowd, &facts));
     all.extend(edits(&hub, asked).await?.into_iter().map(|it| Edit { may_crowd, ..it }));
-    hub.facts.get()?.change(all).await?;
+    service.change(all).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

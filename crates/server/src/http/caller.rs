@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
@@ -9,6 +10,8 @@ use axum::http::header::AUTHORIZATION;
 use crate::hub::Hub;
 
 pub type Shared = State<Arc<Hub>>;
+/// The facts are built on the hub, so they are handed over beside it.
+pub type Facts = Extension<crate::facts::Handle>;
 
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use surefoot_game::{Era, MAX_EVENT_BYTES};
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::events::{
@@ -18,7 +17,7 @@ use surefoot_wire::{Epoch, ShardId};
 use super::caller::Shared;
 use super::event_cursor::Cursor;
 use super::store_loss::with_store;
-use crate::api::{Event, EventsImport, UnreadEvents};
+use crate::api::{Event, EventsImport, EventsImported, UnreadEvents};
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 
@@ -41,14 +40,17 @@ pub async fn export_events(
 ///
 /// A shard takes one such request in each era, so a repeat does nothing. Nor does one with the
 /// `cursor` of this very shard, which may have given later events of the same players since.
+/// With another cluster's `cursor`, it leaves out any that could come after later ones: all of them, if
+/// it has had events that are no longer unread. Without a `cursor` it takes all, whatever their order.
 #[utoipa::path(put, path = "/v1/shards/{shard}/events", tag = "backup",
-    params(("shard" = u16, Path), EventsImport), request_body = UnreadEvents, responses((status = 204)))]
+    params(("shard" = u16, Path), EventsImport), request_body = UnreadEvents,
+    responses((status = 200, body = EventsImported)))]
 pub async fn import_events(
     State(hub): Shared,
     Path(shard): Path<ShardId>,
     Query(EventsImport { era }): Query<EventsImport>,
     Json(UnreadEvents { events, dropped, cursor }): Json<UnreadEvents>,
-) -> Answer<StatusCode> {
+) -> Answer<Json<EventsImported>> {
     let present = whole_page(&hub, shard).await?.next;
     let fits = |it: &Event| {
         hub.cluster.shard_of(it.session) == shard
@@ -71,15 +73,16 @@ pub async fn import_events(
             unfit.session
         )));
     }
-    let is_own_export = Cursor::read(cursor, hub.cluster.id)?.shards.contains_key(&shard);
+    let may_be_late = cursor.is_some();
     // Those that such a shard no longer has, the backend has acknowledged, or is told of as a gap.
     // They stay dropped after a loss too, since that also takes the record of what has been read.
-    if !is_own_export {
-        let mut carried = CarriedEvents { events: Vec::new(), dropped };
-        carried.events.extend(events.into_iter().map(events::Event::from));
-        carry(&hub, (shard, era), carried).await?;
+    if Cursor::read(cursor, hub.cluster.id)?.shards.contains_key(&shard) {
+        return Ok(Json(EventsImported { left_out: 0 }));
     }
-    Ok(StatusCode::NO_CONTENT)
+    let events = events.into_iter().map(events::Event::from).collect();
+    let left_out =
+        carry(&hub, (shard, era), CarriedEvents { events, dropped }, may_be_late).await?;
+    Ok(Json(EventsImported { left_out }))
 }
 
 /// The shard first takes what the store keeps for it.
@@ -153,12 +156,21 @@ async fn take_from_store(hub: &Arc<Hub>, shard: ShardId, era: Era) -> Answer<()>
             }
         }
     }
-    carry(hub, (shard, era), carried).await?;
+    // No event of this shard has been shown yet.
+    carry(hub, (shard, era), carried, false).await?;
     with_store(hub, move |hub| hub.store.forget_events(hub.cluster.id, (shard, era))).await
 }
 
-async fn carry(hub: &Hub, (shard, era): (ShardId, Era), carried: CarriedEvents) -> Answer<()> {
-    let request = Request::CarryEvents { shard, era, carried: carried.into() };
-    hub.ask_while_answered(&[request]).await.remove(0)?;
-    Ok(())
+/// Returns how many were left out.
+async fn carry(
+    hub: &Hub,
+    (shard, era): (ShardId, Era),
+    carried: CarriedEvents,
+    may_be_late: bool,
+) -> Answer<u32> {
+    let request = Request::CarryEvents { shard, era, carried: carried.into(), may_be_late };
+    match hub.ask_while_answered(&[request]).await.remove(0)? {
+        Response::LeftOut(count) => Ok(count),
+        other => Err(Refusal::unexpected(&other)),
+    }
 }

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use futures::future::join_all;
 use surefoot_api::protocol::NOT_AFTER;
 use surefoot_coordinator::Stage;
@@ -13,7 +13,7 @@ use surefoot_net::LinkState;
 use surefoot_node::map::{Cluster, ServerId, WorkerId};
 use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StatusQuery, StoreStatus};
 use crate::hub::problem::{Answer, Refusal};
 use crate::hub::{Hub, deadline};
@@ -62,6 +62,7 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
     responses((status = 200, body = ClusterStatus)))]
 pub async fn status(
     State(hub): Shared,
+    Extension(service): Facts,
     Query(asked): Query<StatusQuery>,
 ) -> Answer<Json<ClusterStatus>> {
     if asked.fresh {
@@ -86,7 +87,7 @@ pub async fn status(
         coordinator_reachable: hub.coordinator.is_reachable(),
         coordinator_trouble: hub.coordinator.trouble(),
         coordinator_in_doubt: hub.coordinator.doubt().is_some(),
-        store: StoreStatus::new(hub.store.is_embedded(), &seen.servers, hub.facts.trouble()),
+        store: StoreStatus::new(hub.store.is_embedded(), &seen.servers, service.trouble()),
         servers: seen.servers,
         shards: seen.shards,
         relays: hub.relay_contacts(&reports),

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
@@ -18,10 +18,11 @@ use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use super::vouching::next_era;
 use super::{loss, store_loss, vouching};
 use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
+use crate::facts;
 use crate::hub::problem::{Answer, Refusal};
 use crate::hub::route::PATIENCE;
 use crate::hub::{Hub, deadline};
@@ -65,6 +66,7 @@ pub async fn resume(
         (status = 409, description = "Absent servers may still be confirming or be paused, stalled shards are in the way, or the store is not this cluster's")))]
 pub async fn accept_loss(
     State(hub): Shared,
+    Extension(service): Facts,
     Json(which): Json<AcceptLoss>,
 ) -> Answer<Json<LossAccepted>> {
     let shards = match which {
@@ -72,7 +74,7 @@ pub async fn accept_loss(
             let absent = AbsentServers { absent_are_stopped, absent_are_not_paused };
             end_stalls(&hub, Word::AcceptLoss, absent).await?
         }
-        AcceptLoss::Store => give_up_writes(&hub).await?,
+        AcceptLoss::Store => give_up_writes(&hub, &service).await?,
         AcceptLoss::All { after } => move_all(&hub, after).await?,
     };
     Ok(Json(LossAccepted { shards }))
@@ -104,8 +106,8 @@ pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
 
 /// The store is changed last. Until then it refuses these shards as it did before, so a request
 /// that is cut short leaves the same trouble in the status, and can simply be repeated.
-async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
-    let (StoreLoss { behind: shards, .. }, store) = store_loss::assess(hub).await?;
+async fn give_up_writes(hub: &Arc<Hub>, service: &facts::Handle) -> Answer<Vec<ShardId>> {
+    let (StoreLoss { behind: shards, .. }, store) = store_loss::assess(hub, service).await?;
     if shards.is_empty() {
         return Ok(shards);
     }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use serde::Serialize;
 use surefoot_facts::{Edit, Head, Holds, Message, PassedOn, Record, Value, receipts};
 use surefoot_game::Region;
@@ -12,7 +12,7 @@ use surefoot_game::WorldTime;
 use utoipa::IntoParams;
 
 use super::asking::check_bulk;
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
 use crate::facts::shown;
 use crate::game::translator::Calls;
@@ -40,10 +40,10 @@ pub async fn time(State(hub): Shared) -> Answer<Json<Now>> {
 #[utoipa::path(get, path = "/v1/facts", tag = "world", params(FactsAfter),
     responses((status = 200, body = Vec<Fact>)))]
 pub async fn list_facts(
-    State(hub): Shared,
+    Extension(service): Facts,
     Query(page): Query<FactsAfter>,
 ) -> Answer<Json<Vec<Fact>>> {
-    let listed = hub.facts.get()?.read(move |mirror| {
+    let listed = service.get()?.read(move |mirror| {
         let records = mirror.after(page.after.as_deref().unwrap_or_default()).take(MAX_BULK);
         records.cloned().filter_map(shown).collect()
     });
@@ -60,6 +60,7 @@ pub async fn list_facts(
         (status = 412, description = "A fact has another revision than its `if_revision`")))]
 pub async fn change_facts(
     State(hub): Shared,
+    Extension(service): Facts,
     headers: HeaderMap,
     Json(asked): Json<FactChanges>,
 ) -> Answer<Json<Vec<Fact>>> {
@@ -68,11 +69,12 @@ pub async fn change_facts(
     if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
         return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
     }
+    let facts = service.get()?;
     let put = put.into_iter().map(|(name, value)| (name, Some(value)));
     all.extend(edits(&hub, put.chain(delete.into_iter().map(|it| (it, None))).collect()).await?);
     let saved = match accept_loss {
-        true => hub.facts.get()?.accept_loss(all).await?,
-        false => hub.facts.get()?.change(all).await?,
+        true => facts.accept_loss(all).await?,
+        false => facts.change(all).await?,
     };
     Ok(Json(saved.into_iter().filter_map(shown).collect()))
 }
@@ -80,8 +82,8 @@ pub async fn change_facts(
 /// One fact.
 #[utoipa::path(get, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
     responses((status = 200, body = Fact), (status = 404, description = "There is none")))]
-pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<Json<Fact>> {
-    let found = hub.facts.get()?.read(move |mirror| shown(mirror.record(&name)?.clone())).await?;
+pub async fn read_fact(Extension(service): Facts, Path(name): Path<String>) -> Answer<Json<Fact>> {
+    let found = service.get()?.read(move |mirror| shown(mirror.record(&name)?.clone())).await?;
     found.map(Json).ok_or_else(|| Refusal::not_found("there is no such fact"))
 }
 
@@ -93,13 +95,14 @@ pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<J
         (status = 412, description = "The fact has another revision than `if_revision`")))]
 pub async fn put_fact(
     State(hub): Shared,
+    Extension(service): Facts,
     Path(name): Path<String>,
     headers: HeaderMap,
     Json(asked): Json<FactRequest>,
 ) -> Answer<Json<Fact>> {
-    let mut all = receipt(&headers, &(&name, &asked));
+    let (facts, mut all) = (service.get()?, receipt(&headers, &(&name, &asked)));
     all.extend(edits(&hub, [(name, Some(asked))].into()).await?);
-    let saved = hub.facts.get()?.change(all).await?.remove(0);
+    let saved = facts.change(all).await?.remove(0);
     Ok(Json(shown(saved).expect("it was put")))
 }
 
@@ -109,12 +112,12 @@ pub async fn put_fact(
     responses((status = 204),
         (status = 412, description = "The fact has another revision than `if_revision`")))]
 pub async fn delete_fact(
-    State(hub): Shared,
+    Extension(service): Facts,
     Path(name): Path<String>,
     Query(FactCondition { if_revision }): Query<FactCondition>,
     headers: HeaderMap,
 ) -> Answer<StatusCode> {
-    let facts = hub.facts.get()?;
+    let facts = service.get()?;
     check_name(&name).map_err(Refusal::bad_request)?;
     let mut all = receipt(&headers, &(&name, if_revision));
     all.push(Edit { name, value: None, if_revision, may_crowd: false });
@@ -122,24 +125,38 @@ pub async fn delete_fact(
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn answer_peer(State(hub): Shared, Json(it): Json<Message>) -> Answer<Json<Holds>> {
-    Ok(Json(hub.facts.get()?.answer(it).await))
+pub async fn answer_peer(
+    Extension(service): Facts,
+    Json(it): Json<Message>,
+) -> Answer<Json<Holds>> {
+    Ok(Json(service.get()?.answer(it).await))
 }
 
-pub async fn passed_on(State(hub): Shared, Json(it): Json<PassedOn>) -> Answer<Json<Vec<Record>>> {
+pub async fn passed_on(
+    Extension(service): Facts,
+    Json(it): Json<PassedOn>,
+) -> Answer<Json<Vec<Record>>> {
     if !it.edits.is_sorted_by(|first, next| first.name < next.name) {
         return Err(Refusal::bad_request("the edits must name each fact once, in order"));
     }
-    Ok(Json(hub.facts.get()?.change_for_peer(it).await?))
+    Ok(Json(service.get()?.change_for_peer(it).await?))
 }
 
-pub async fn lend(State(hub): Shared, Json(theirs): Json<Head>) -> Answer<Vec<u8>> {
-    let facts = hub.facts.get()?.clone();
+pub async fn lend(
+    State(hub): Shared,
+    Extension(service): Facts,
+    Json(theirs): Json<Head>,
+) -> Answer<Vec<u8>> {
+    let facts = service.get()?.clone();
     encode_loan(&hub, move || facts.lend(theirs)).await
 }
 
-pub async fn lend_confirmed(State(hub): Shared, Json(least): Json<u64>) -> Answer<Vec<u8>> {
-    let facts = hub.facts.get()?.clone();
+pub async fn lend_confirmed(
+    State(hub): Shared,
+    Extension(service): Facts,
+    Json(least): Json<u64>,
+) -> Answer<Vec<u8>> {
+    let facts = service.get()?.clone();
     encode_loan(&hub, move || facts.lend_confirmed(least)).await
 }
 
@@ -169,7 +186,6 @@ pub(super) async fn edits(
     hub: &Hub,
     asked: BTreeMap<String, Option<FactRequest>>,
 ) -> Answer<Vec<Edit>> {
-    hub.facts.get()?;
     let version = hub.cluster.game.version;
     let edits = hub.translator.run_each(Vec::from_iter(asked), move |game, (name, asked)| {
         check_name(&name)?;

@@ -1,8 +1,9 @@
 //! Prometheus metrics. Each scrape asks the workers for a copy of their plain counters, so
-//! between scrapes they pay nothing. `docs/configuration.md` lists the series.
+//! between scrapes they pay nothing. `docs/reference/configuration.md` lists the series.
 
 use std::collections::BTreeMap;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -12,8 +13,9 @@ use prometheus::{TEXT_FORMAT, TextEncoder};
 use surefoot_node::counters::Durations;
 use surefoot_node::status::{Condition, StoreHealth, crashes_survived};
 
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use crate::api::{Contact, HEALTH_NAMES, condition_name, health_name};
+use crate::facts;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 use crate::worker::Report;
@@ -21,19 +23,19 @@ use crate::worker::Report;
 /// Metrics in Prometheus's text format.
 #[utoipa::path(get, path = "/metrics", tag = "health", security(()),
     responses((status = 200, body = String)))]
-pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
-    let make = async { scrape(&hub).await.map_err(|Refusal(_, why)| why) };
+pub async fn metrics(State(hub): Shared, Extension(service): Facts) -> Answer<impl IntoResponse> {
+    let make = async { scrape(&hub, &service).await.map_err(|Refusal(_, why)| why) };
     let text = hub.quotas.scrapes.get(make).await.map_err(Refusal::unavailable)?;
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
 }
 
-async fn scrape(hub: &Hub) -> Answer<Bytes> {
+async fn scrape(hub: &Hub, service: &facts::Handle) -> Answer<Bytes> {
     let (reports, status) = tokio::join!(hub.reports(), hub.status());
     let (reports, status) = reports.zip(status).ok_or_else(Refusal::worker_is_silent)?;
     let mut scrape = Scrape::default();
     let up = f64::from(hub.coordinator.is_reachable());
     scrape.add("coordinator_reachable", "Whether the coordinator answered lately.", &[], up);
-    let in_doubt = f64::from(hub.facts.trouble().is_some());
+    let in_doubt = f64::from(service.trouble().is_some());
     scrape.add(
         "facts_in_doubt",
         "Whether this server can neither list nor change facts.",

@@ -32,7 +32,6 @@ mod vouching;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::header::CONTENT_TYPE;
@@ -40,6 +39,7 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
+use axum::{Extension, Json};
 use futures::StreamExt;
 use surefoot_http::{Limits, Listener};
 use surefoot_service::file::decode_text;
@@ -231,7 +231,7 @@ pub fn identity(config: &Config) -> Result<Option<Arc<Identity>>> {
     identity.transpose().context("bad tls.cert or tls.key")
 }
 
-pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
+pub async fn serve(listener: Listener, hub: Arc<Hub>, facts: crate::facts::Handle) -> Result<()> {
     let described = Arc::new(guarded_routes().merge(batch_routes()).into_openapi().paths);
     let guard_against_late_copies =
         from_fn_with_state((hub.clone(), described), late_copies::enforce);
@@ -262,6 +262,7 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn_with_state(hub.clone(), origin::check))
         .layer(map_response(problem::as_json))
+        .layer(Extension(facts))
         .with_state(hub.clone());
     let listener = listener.sparing(move |headers| {
         let secrets = hub.secrets.read();

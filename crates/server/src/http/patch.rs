@@ -39,7 +39,7 @@ pub struct Progress {
     pub staged: Vec<String>,
     /// Whether the world is closed, and any version of the game could read this server's disks.
     pub is_settled: bool,
-    /// True since `5205a21d`. `patch` refuses a server that does not say so.
+    /// True since release 0.7. `patch` refuses a server that does not say so.
     #[serde(default)]
     pub lists_residents: bool,
 }
@@ -62,10 +62,13 @@ pub async fn progress(State(hub): Shared) -> Json<Progress> {
     })
 }
 
-/// Until this release has been open, it has saved nothing that the last one could not read.
+/// Until this release has been open, it has saved nothing that the last one could not read,
+/// unless the game has facts: shard 0 logs their head even while the world is closed.
 fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
     let is_way_back = |name: &str| {
-        let has_saved_nothing = record.has_switched() && !hub.coordinator.has_admitted_while_open();
+        let has_saved_nothing = record.has_switched()
+            && !hub.coordinator.has_admitted_while_open()
+            && hub.rules.facts().is_none();
         let release = Release::named(name, record.last_played()).filter(|_| has_saved_nothing);
         release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
     };

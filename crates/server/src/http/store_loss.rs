@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use surefoot_coordinator::Map;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::status::{Condition, ServerStatus, StoreHealth};
@@ -15,8 +15,9 @@ use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use crate::api::{StoreLoss, StoreStatus};
+use crate::facts;
 use crate::founding::check_owner;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
@@ -30,16 +31,19 @@ const DISCONNECTED_WITHIN: Duration = Duration::from_secs(2);
 #[utoipa::path(get, path = "/v1/store-loss", tag = "operate", operation_id = "preview_store_loss",
     responses((status = 200, body = StoreLoss),
         (status = 409, description = "The store is empty, or another cluster's")))]
-pub async fn preview(State(hub): Shared) -> Answer<Json<StoreLoss>> {
-    Ok(Json(assess(&hub).await?.0))
+pub async fn preview(State(hub): Shared, Extension(service): Facts) -> Answer<Json<StoreLoss>> {
+    Ok(Json(assess(&hub, &service).await?.0))
 }
 
 /// The servers are asked first. A store's writes only go forward, so no sound one then seems behind.
-pub(super) async fn assess(hub: &Arc<Hub>) -> Answer<(StoreLoss, Description)> {
+pub(super) async fn assess(
+    hub: &Arc<Hub>,
+    service: &facts::Handle,
+) -> Answer<(StoreLoss, Description)> {
     let shards = || (0..hub.cluster.shards).map(ShardId);
     let requests: Vec<_> = shards().map(|shard| Request::LastWrite { shard }).collect();
     let (answers, (facts_position, facts_trouble)) =
-        tokio::join!(hub.ask(&requests, ANSWER_WITHIN), known_of_facts(hub));
+        tokio::join!(hub.ask(&requests, ANSWER_WITHIN), known_of_facts(service));
     let found = with_store(hub, |hub| {
         Ok(check_owner(&hub.coordinator, hub.me.id, hub.store.describe_saved()?, &hub.cluster))
     });
@@ -74,8 +78,8 @@ fn cannot_tell(map: &Map, store: &Description, shard: ShardId) -> bool {
 }
 
 /// How far the log of facts is confirmed, and why this server does not serve them, if it does not.
-async fn known_of_facts(hub: &Hub) -> (u64, Option<String>) {
-    let Ok(facts) = hub.facts.get() else { return (0, None) };
+async fn known_of_facts(service: &facts::Handle) -> (u64, Option<String>) {
+    let Ok(facts) = service.get() else { return (0, None) };
     let trouble = facts.read(|_| ()).await.err().map(|it| it.1);
     (facts.head().confirmed.position, trouble)
 }

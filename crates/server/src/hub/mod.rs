@@ -63,7 +63,6 @@ pub struct Hub {
     /// What the other servers' maps say, while the coordinator is away.
     pub heard_leaders: RwLock<Leaders>,
     pub store: surefoot_store::Client,
-    pub facts: crate::facts::Handle,
     pub workers: Vec<Handle>,
     pub secrets: RwLock<Secrets>,
     pub failovers: Failovers,

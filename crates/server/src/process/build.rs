@@ -12,7 +12,7 @@ use surefoot_game::Game;
 
 /// Unlike the program's path, this is still the running file after an upgrade has replaced it.
 pub const RUNNING_PROGRAM: &str = "/proc/self/exe";
-pub const HOW_TO_PATCH: &str = "To move the cluster and its players to this build, run its `patch` command: see docs/patching.md";
+pub const HOW_TO_PATCH: &str = "To move the cluster and its players to this build, run its `patch` command: see docs/operate/patching.md";
 
 /// A hash of the running program and of the library that it takes its rules from, if any.
 pub fn name<G: Game>() -> Result<String> {

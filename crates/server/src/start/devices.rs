@@ -57,11 +57,21 @@ pub fn open(
     let peers = (0..config.workers).map(|index| bind(config.peers.nth(index), options));
     let peers = peers.collect::<Result<Vec<_>>>()?;
     let all = players.into_iter().zip(peers).zip(open_disks(config, cluster)?);
-    Ok(all
-        .map(|((players, peers), (disk, held))| {
-            (Devices { players, peers, disk: SharedDisk::new(disk) }, held)
-        })
-        .collect())
+    all.map(|((players, peers), (disk, held))| {
+        let marked_steps = config.marked_steps.as_deref().map(create_marked_steps).transpose()?;
+        Ok((Devices { players, peers, disk: SharedDisk::new(disk), marked_steps }, held))
+    })
+    .collect()
+}
+
+/// Each worker has a new file at each start, since a kill may have cut the last one short.
+fn create_marked_steps(folder: &Path) -> Result<fs::File> {
+    let file = fs::create_dir_all(folder)
+        .and_then(|()| tempfile::Builder::new().prefix("worker-").tempfile_in(folder))
+        .and_then(|it| Ok(it.keep()?.0));
+    file.with_context(|| {
+        format!("cannot write in {}, which `marked_steps` names", folder.display())
+    })
 }
 
 /// Names what the kernel lets one process have at a time, and [`open`] has taken: a port in this

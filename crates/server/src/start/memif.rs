@@ -1,4 +1,4 @@
-//! Players' ports on a memif link. `docs/memif.md` says how to run behind a data plane.
+//! Players' ports on a memif link. `docs/operate/memif.md` says how to run behind a data plane.
 
 use std::net::SocketAddr;
 

@@ -16,7 +16,6 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use surefoot_api::protocol::random;
 use surefoot_coordinator::{Coordinator, Record, Stage};
 use surefoot_game::{Loaded, Time};
-use surefoot_http::Listener;
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::disk::Recovered;
 use surefoot_node::map::{Incarnation, Member, Peer, WorkerId};
@@ -144,7 +143,6 @@ fn join<G: Served>(
         coordinator,
         heard_leaders: Default::default(),
         store,
-        facts: Default::default(),
         workers,
         secrets: secrets.into(),
         failovers: Default::default(),
@@ -161,20 +159,21 @@ fn join<G: Served>(
         hub.drain_for_good();
     }
     let endings = forward_records(&hub);
-    crate::facts::start(&hub)?;
+    let facts = crate::facts::start(&hub)?;
     for (index, (opened, mailbox)) in (0..).zip(opened.into_iter().zip(mailboxes)) {
         let game = (game.clone(), step_cost);
         spawn_worker(&hub, game, index, opened, mailbox, disks.clone())?;
     }
     clock_file::keep_fresh(hub.clone())?;
-    serve_until_stopped(runtime, hub, listener, versions, endings, stop)
+    let api = http::serve(listener, hub.clone(), facts);
+    serve_until_stopped(runtime, hub, api, versions, endings, stop)
 }
 
 #[inline(never)]
 fn serve_until_stopped(
     runtime: &tokio::runtime::Runtime,
     hub: Arc<Hub>,
-    listener: Listener,
+    api: impl Future<Output = Result<()>>,
     versions: VersionsFile,
     endings: Arc<Endings>,
     stop: Stop,
@@ -184,7 +183,7 @@ fn serve_until_stopped(
     runtime.spawn(store_runs::keep_listed(hub.clone()));
     let _secrets = follow_secrets(hub.clone())?;
     let outcome = runtime.block_on(async {
-        let is_drained = serve(hub.clone(), listener, &endings, stop).await?;
+        let is_drained = serve(hub.clone(), api, &endings, stop).await?;
         if hub.config.retire_on_stop {
             shutdown::retire(hub, is_drained).await?;
         } else if is_drained {
@@ -207,12 +206,17 @@ fn log_start(hub: &Hub) {
 }
 
 /// Answers the HTTP API until the server has a reason to end. Returns whether it was drained.
-async fn serve(hub: Arc<Hub>, listener: Listener, endings: &Endings, stop: Stop) -> Result<bool> {
+async fn serve(
+    hub: Arc<Hub>,
+    api: impl Future<Output = Result<()>>,
+    endings: &Endings,
+    stop: Stop,
+) -> Result<bool> {
     tokio::spawn(failover_watch::track(hub.clone()));
     tokio::spawn(stalls::log(hub.clone()));
     tokio::spawn(crate::hub::route::keep_leaders_known(hub.clone()));
     tokio::select! {
-        failed = http::serve(listener, hub.clone()) => failed.map(|()| false),
+        failed = api => failed.map(|()| false),
         forgotten = store_runs::find_forgotten_patch(hub.clone()) => Err(forgotten.into()),
         () = endings.switched.notified() => {
             tracing::info!("stopping, because a patch switches builds");

@@ -34,7 +34,7 @@ pub enum Control {
     Record(Record),
     /// The worker's own, and those of bundles.
     Keys(Keys, Option<Keyring>),
-    Facts(Arc<Facts>),
+    Facts(Option<Arc<Facts>>),
     /// Those that are being fed, each by IPv4 and by IPv6.
     ViewServers(Vec<[std::net::SocketAddr; 2]>),
     Offers(Vec<surefoot_game::Offer>),

@@ -23,8 +23,7 @@ use super::succession::{Candidate, Listing, Primary, Succession};
 use super::tls::{self, Verify};
 use super::url::Url;
 use crate::Config;
-use crate::connection::{CONNECT_LIMIT, within};
-use crate::lane::{READ_LIMIT, WRITE_LIMIT};
+use crate::connection::{CONNECT_LIMIT, READ_LIMIT, WRITE_LIMIT, within};
 
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 /// How often the other hosts are asked while a primary is in use.

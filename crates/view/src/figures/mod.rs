@@ -1,4 +1,4 @@
-//! Figures: what the studio's own servers move, and views show. `docs/figures.md` is their manual.
+//! Figures: what the studio's own servers move, and views show. `docs/build/figures.md` is their manual.
 //!
 //! A source keeps sending its whole list to any server. Nothing is stored or copied between servers,
 //! so whichever process is lost, the next list makes up for it.

@@ -18,6 +18,13 @@ const TURNS_PER_ADVANCE: usize = 64;
 /// Only an empty offer ends the last one before its time, so a player who has nobody near any more is
 /// sent that many. So is a newcomer, who may have had an offer from another view server.
 const EMPTY_OFFERS: u8 = 3;
+/// After those, a solid player who has nobody within reach needs only a new fence, and gets one this often.
+const LONERS_EVERY: Duration = Duration::from_millis(240);
+/// A search goes out to so many times the reach, or to the range of a view. A player covers less than one reach
+/// in a second, so the fence stops no loner whose inputs are held up by a failover, or whose offers have ceased.
+const HORIZON_REACHES: u64 = 5;
+/// That search gives up after so many who are hidden or not solid, and the fence then stands at the reach.
+const MOST_HIDDEN: usize = 256;
 /// A tile of which some shard is unknown gets no offers for this long. When it has just changed hands, an
 /// offer that lacked a wall would replace the last one, which has it.
 const AWAIT_SHARDS_FOR: Duration = Duration::from_millis(400);
@@ -58,6 +65,8 @@ pub struct Offerer {
 struct Player {
     round: u32,
     empty_offers_left: u8,
+    /// When its last offer was made, and where it was.
+    offered: (Time, [i64; 3]),
     /// The squared distance within which the last search had its fill.
     sufficed: Option<u64>,
 }
@@ -173,34 +182,47 @@ impl Offerer {
         may_touch: impl Fn(&Presence, &Presence) -> bool,
     ) -> Option<Offer> {
         let Offerer { settings, players, round, found, nearest, .. } = self;
-        let newcomer = Player { round: *round, empty_offers_left: EMPTY_OFFERS, sufficed: None };
+        let (contact, here) = (settings.contact, (world.made_at(), own.position_mm));
+        let newcomer = Player {
+            round: *round,
+            empty_offers_left: EMPTY_OFFERS,
+            offered: here,
+            sufficed: None,
+        };
         let player = players.entry(own.session).or_insert(newcomer);
         let mut offer = Offer { own: offered(own), ..Offer::default() };
-        if own.body.is_some() {
-            let touches = |it: &Presence| {
-                it.body.is_some() && it.session != own.session && may_touch(own, it)
-            };
-            let seat = settings.riding.and_then(|it| it.seat(&own.outfit));
-            let mount = seat.and_then(|it| world.presence(it.mount)).filter(|it| touches(it));
-            let mount_id = mount.map(|it| it.session);
-            let is_candidate = |it: &Presence| Some(it.session) != mount_id && touches(it);
-            let reach = u64::from(settings.contact.reach_mm).pow(2);
-            player.find_nearest(world, (own.position_mm, reach), is_candidate, found);
-            nearest.clear();
-            nearest.extend(found.iter().map(|it| offered(world.presence_at(it.member))));
-            let slots = settings.contact.slots - usize::from(mount.is_some());
-            offer = Offer::choose(&Contact { slots, ..settings.contact }, offer.own, nearest);
-            if let Some(mount) = mount {
-                let at = offer.bodies.partition_point(|it| it.session < mount.session);
-                offer.bodies.insert(at, offered(mount));
-            }
-        }
-        // Otherwise it is forgotten.
-        if own.body.is_some() || player.empty_offers_left > 0 {
+        if own.body.is_none() {
+            player.empty_offers_left = player.empty_offers_left.checked_sub(1)?;
+            // Otherwise it is forgotten.
             player.round = *round;
+            return Some(offer);
         }
+        player.round = *round;
+        let touches =
+            |it: &Presence| it.body.is_some() && it.session != own.session && may_touch(own, it);
+        let seat = settings.riding.and_then(|it| it.seat(&own.outfit));
+        let mount = seat.and_then(|it| world.presence(it.mount)).filter(|it| touches(it));
+        let mount_id = mount.map(|it| it.session);
+        let is_candidate = |it: &Presence| Some(it.session) != mount_id && touches(it);
+        let mut search = Search { world, point_mm: own.position_mm, is_candidate, found };
+        if mount.is_none()
+            && player.has_fence(&contact, own, world.made_at())
+            && search.find(u64::from(contact.reach_mm).pow(2), 1, usize::MAX) == Some(0)
+        {
+            return None;
+        }
+        let searched_mm = search.find_nearest(settings, &mut player.sufficed);
+        nearest.clear();
+        nearest.extend(found.iter().map(|it| offered(world.presence_at(it.member))));
+        let slots = contact.slots - usize::from(mount.is_some());
+        offer = Offer::choose(&Contact { slots, ..contact }, offer.own, nearest, searched_mm);
+        if let Some(mount) = mount {
+            let at = offer.bodies.partition_point(|it| it.session < mount.session);
+            offer.bodies.insert(at, offered(mount));
+        }
+        player.offered = here;
         player.empty_offers_left = match offer.bodies.is_empty() {
-            true => player.empty_offers_left.checked_sub(1)?,
+            true => player.empty_offers_left.saturating_sub(1),
             false => EMPTY_OFFERS,
         };
         Some(offer)
@@ -208,25 +230,58 @@ impl Offerer {
 }
 
 impl Player {
-    /// Looks first only a little further than sufficed last time. It never gives up among hidden players,
-    /// as a view's search does, or a crowd of them would open a wall.
-    fn find_nearest(
-        &mut self,
-        world: &Snapshot,
-        (point_mm, furthest): ([i64; 3], u64),
-        accepts: impl Fn(&Presence) -> bool,
-        found: &mut Vec<Found>,
-    ) {
-        let likely = self.sufficed.map(|it| it + it / 4).filter(|it| *it < furthest);
-        for reach in likely.into_iter().chain([furthest]) {
-            let rank = |it: &Presence| accepts(it).then_some(0);
-            world.search_past_hidden(point_mm, reach, (MAX_CANDIDATES, usize::MAX), rank, found);
-            if found.len() == MAX_CANDIDATES {
-                break;
-            }
+    /// Whether its last offer had no bodies, and is recent and central enough to stand if nobody has come near.
+    fn has_fence(&self, contact: &Contact, own: &Presence, now: Time) -> bool {
+        let (offered_at, middle_mm) = self.offered;
+        self.empty_offers_left == 0
+            && now - offered_at < LONERS_EVERY
+            && own.distance_squared(middle_mm) < u64::from(contact.reach_mm / 2).pow(2)
+    }
+}
+
+/// For the bodies around one player. Its distances are squared.
+struct Search<'a, F> {
+    world: &'a Snapshot,
+    point_mm: [i64; 3],
+    is_candidate: F,
+    found: &'a mut Vec<Found>,
+}
+
+impl<F: Fn(&Presence) -> bool> Search<'_, F> {
+    /// Returns how many it has found, unless it has given up after `most_hidden` who are no candidates.
+    fn find(&mut self, within: u64, count: usize, most_hidden: usize) -> Option<usize> {
+        let rank = |it: &Presence| (self.is_candidate)(it).then_some(0);
+        let limits = (count, most_hidden);
+        let gave_up =
+            self.world.search_past_hidden(self.point_mm, within, limits, rank, self.found);
+        (!gave_up).then_some(self.found.len())
+    }
+
+    /// Returns the distance in millimetres short of which it has missed nobody.
+    ///
+    /// It looks first only a little further than `sufficed` last time. Within reach it never gives up among
+    /// hidden players, as a view's search does, or a crowd of them would fence the player in.
+    fn find_nearest(&mut self, settings: &OfferSettings, sufficed: &mut Option<u64>) -> u32 {
+        let reach_mm = u64::from(settings.contact.reach_mm);
+        let mut within = (HORIZON_REACHES * reach_mm).min(settings.range.enter_mm()).pow(2);
+        let likely = sufficed.map(|it| it + it / 4).filter(|it| *it < within);
+        if likely.and_then(|it| self.find(it, MAX_CANDIDATES, usize::MAX)) != Some(MAX_CANDIDATES)
+            && self.find(within, MAX_CANDIDATES, MOST_HIDDEN).is_none()
+        {
+            within = reach_mm.pow(2);
+            self.find(within, MAX_CANDIDATES, usize::MAX);
         }
-        let distances = found.iter().map(|it| it.distance);
-        self.sufficed = distances.max().filter(|_| found.len() == MAX_CANDIDATES);
+        let furthest = self.found.iter().map(|it| it.distance).max();
+        *sufficed = furthest.filter(|_| self.found.len() == MAX_CANDIDATES);
+        within = sufficed.unwrap_or(within);
+        // A fence leaves no room unless the search has passed a core, so a stack on one spot could never part.
+        let least = (u64::from(settings.contact.core_mm) * 3 / 2).min(reach_mm).pow(2);
+        if within < least {
+            within = least;
+            self.find(within, usize::MAX, usize::MAX);
+            self.found.select_nth_unstable_by_key(MAX_CANDIDATES - 1, |it| it.distance);
+        }
+        within.isqrt() as u32
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{
-    Body, Contact, MAX_CANDIDATES, Offer, OfferedBody, Presence, Riding, Seat, SessionId, Tick,
-    Time, WorldTime,
+    Body, Contact, Fence, FenceSide, MAX_CANDIDATES, Offer, OfferedBody, Presence, Riding, Seat,
+    SessionId, Tick, Time, WorldTime,
 };
 use surefoot_view::{
     Dealer, Frame, OfferDrop, OfferDrops, OfferSettings, Offerer, ViewServer, World, home_of,
@@ -112,39 +112,65 @@ fn a_crowd_across_four_tiles_gets_what_a_look_at_everybody_else_would_give() {
             let mut others = scrum.players.clone();
             others.retain(|it| it.session != own.session && it.visibility != HIDDEN);
             others.retain(|it| it.body.is_some());
-            others.retain(|it| it.distance_squared(own.position_mm) <= 12_000u64.pow(2));
+            others.retain(|it| it.distance_squared(own.position_mm) <= 60_000u64.pow(2));
             others.sort_by_key(|it| it.distance_squared(own.position_mm));
             let mut nearest = Vec::from_iter(others.iter().take(MAX_CANDIDATES).map(offered));
+            let last = others.get(MAX_CANDIDATES - 1);
+            let searched = last.map_or(60_000, |it| it.distance_squared(own.position_mm).isqrt());
             let home =
                 scrum.names[home_of(range().tile_of(own.position_mm), &scrum.names).unwrap()];
             assert_eq!(
                 offers[&own.session.0],
-                (home, Offer::choose(&CONTACT, offered(own), &mut nearest))
+                (home, Offer::choose(&CONTACT, offered(own), &mut nearest, searched as u32))
             );
         }
     }
 }
 
 #[test]
-fn no_number_of_hidden_players_keeps_a_guard_out_of_an_offer_or_makes_a_fence() {
+fn no_number_of_hidden_players_keeps_a_guard_out_of_an_offer_or_closes_a_side() {
     let hidden = (0..3_000).map(|it| [1_000 + it % 50, 0, 1_000 + it / 50]);
     let mut scrum = Scrum::new(1, [[1_000, 0, 1_000], [9_000, 0, 1_000]].into_iter().chain(hidden));
     scrum.players[2..].iter_mut().for_each(|it| it.visibility = HIDDEN);
     let (_, offer) = &scrum.round()[&0];
-    assert_eq!((ids(offer), offer.fence), (vec![1], None));
+    // The search gives up among them only beyond the reach.
+    let open = Fence { sides: [FenceSide::OPEN; 8], furthest_mm: 10_540 };
+    assert_eq!((ids(offer), offer.fence), (vec![1], Some(open)));
 }
 
 #[test]
-fn a_player_who_is_left_alone_or_stops_being_solid_gets_three_empty_offers_and_then_none() {
-    let leave: [fn(&mut Scrum); 2] =
-        [|it| it.players[1].position_mm[0] = 13_001, |it| it.players[0].body = None];
-    for leave in leave {
-        let mut scrum = Scrum::new(1, [[1_000, 0, 0], [13_000, 0, 0]]);
-        (0..5).for_each(|_| assert_eq!(ids(&scrum.round()[&0].1), [1]));
-        leave(&mut scrum);
-        let counts = [(); 6].map(|()| scrum.round().get(&0).map(|it| it.1.bodies.len()));
-        assert_eq!(counts, [Some(0), Some(0), Some(0), None, None, None]);
-    }
+fn a_stack_on_one_spot_is_fenced_from_a_guard_and_has_room_to_part() {
+    let mut scrum = Scrum::new(1, [[500, 0, 0]].into_iter().chain([[0; 3]; 200]));
+    let Fence { sides, furthest_mm } = scrum.round()[&1].1.fence.unwrap();
+    assert_eq!((sides[0].clear_mm, sides[4], furthest_mm), (0, FenceSide::OPEN, 328));
+}
+
+#[test]
+fn a_player_who_stops_being_solid_gets_three_empty_offers_and_then_none() {
+    let mut scrum = Scrum::new(1, [[1_000, 0, 0], [13_000, 0, 0]]);
+    (0..5).for_each(|_| assert_eq!(ids(&scrum.round()[&0].1), [1]));
+    scrum.players[0].body = None;
+    let each = [(); 9].map(|()| scrum.round().get(&0).map(|it| (it.1.bodies.len(), it.1.fence)));
+    assert_eq!((&each[..3], &each[3..]), (&[Some((0, None)); 3][..], &[None; 6][..]));
+}
+
+#[test]
+fn a_player_who_is_left_alone_gets_three_empty_offers_and_then_a_fence_now_and_then() {
+    let mut scrum = Scrum::new(1, [[1_000, 0, 0], [13_000, 0, 0]]);
+    (0..5).for_each(|_| assert_eq!(ids(&scrum.round()[&0].1), [1]));
+    scrum.players[1].position_mm[0] = 13_001;
+    let clear_mm = |scrum: &mut Scrum| {
+        let (_, offer) = scrum.round().remove(&0)?;
+        assert!(offer.bodies.is_empty());
+        Some(offer.fence.unwrap().sides[0].clear_mm)
+    };
+    let (clear, each) = (Some(11_501), [(); 9].map(|()| clear_mm(&mut scrum)));
+    assert_eq!(each, [clear, clear, clear, None, None, None, None, clear, None]);
+    // It need not wait once it has gone far, or when somebody comes within reach.
+    scrum.players[0].position_mm[0] = -9_000;
+    assert_eq!([(); 2].map(|()| clear_mm(&mut scrum)), [Some(21_501), None]);
+    scrum.players[1].position_mm[0] = 3_000;
+    assert_eq!(ids(&scrum.round()[&0].1), [1]);
 }
 
 #[test]

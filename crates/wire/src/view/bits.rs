@@ -1,7 +1,7 @@
 //! Reading and writing a view's bits. Each byte fills from its lowest bit, and so does each field.
 
-use super::codes::zigzag;
 use crate::Rejected;
+use crate::codec::{unzigzag, zigzag};
 
 /// The most bits that move at once.
 const WORD: u32 = 56;
@@ -133,7 +133,6 @@ impl<'a> BitReader<'a> {
     /// Takes the next bit only if it is 0, and says whether it was.
     #[inline(always)]
     pub fn pass_zero(&mut self) -> bool {
-        // Rust 1.95's release builds lose the bit if the result of this test is both added and returned.
         if self.peek() & 1 == 1 {
             return false;
         }
@@ -151,7 +150,7 @@ impl<'a> BitReader<'a> {
         let word = self.peek();
         let zeros = word.trailing_zeros();
         if 2 * zeros + order >= WORD {
-            return self.long(order).map(|it| undo_zigzag(it).cast_signed());
+            return self.long(order).map(unzigzag);
         }
         let (value, count) = read_short_code(word, zeros, order);
         self.pass(count);
@@ -179,12 +178,7 @@ pub(super) const fn short_code(zigzag: u64, order: u32) -> (u64, u32) {
 pub(super) fn read_short_code(word: u64, zeros: u32, order: u32) -> (u64, u32) {
     let kept = order + zeros.saturating_sub(1);
     let zigzag = low_bits(word >> (zeros + 1), kept) | u64::from(zeros > 0) << kept;
-    (undo_zigzag(zigzag), zeros + 1 + kept)
-}
-
-#[inline(always)]
-fn undo_zigzag(zigzag: u64) -> u64 {
-    (zigzag >> 1) ^ (zigzag & 1).wrapping_neg()
+    (unzigzag(zigzag).cast_unsigned(), zeros + 1 + kept)
 }
 
 #[inline(always)]

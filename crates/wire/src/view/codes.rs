@@ -3,6 +3,7 @@
 
 use super::bits::{BitReader, BitWriter, read_short_code, short_code};
 use crate::Rejected;
+use crate::codec::zigzag;
 
 /// For a byte of the appearance, besides the orders below them: its difference takes eight bits, or none.
 const RAW: u8 = 6;
@@ -42,11 +43,6 @@ pub(super) struct Lengths {
     pub tick: u32,
     pub position: [u32; 2],
     pub bytes: [u32; 8],
-}
-
-#[inline(always)]
-pub(super) const fn zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)).cast_unsigned()
 }
 
 #[inline(always)]

@@ -118,8 +118,7 @@ fn a_shot_hits_a_racing_puck_where_it_was_drawn_and_only_if_it_names_that_moment
 #[test]
 fn a_client_in_c_hits_a_racing_puck() {
     let mut rink = Rink::new();
-    // Cargo leaves a dependency's libraries beside the test.
-    let library = std::env::current_exe().unwrap().with_file_name("libpuck_c.so");
+    let library = studio::library("puck-c", "so");
     let mut client =
         Command::new(rink.studio.cc("play", "-DPUCK", &["sdk/examples/play.c".as_ref(), &library]));
     client.arg("30").env("SUREFOOT_VIEWS", rink.view.to_string());

@@ -57,8 +57,7 @@ fn the_rust_client_plays_through_a_kill() {
 
 #[test]
 fn a_c_client_plays_the_rust_game_through_a_kill() {
-    // Cargo leaves a dependency's libraries beside the test.
-    let library = std::env::current_exe().unwrap().with_file_name("libpuck_c.so");
+    let library = studio::library("puck-c", "so");
     let mut studio = Studio::new();
     let files = [Path::new("sdk/examples/play.c"), &library];
     let client = studio.cc("play", "-DPUCK", &files);
@@ -70,14 +69,14 @@ fn a_c_client_plays_the_rust_game_through_a_kill() {
 #[test]
 fn the_guides_quote_their_files_exactly() {
     for guide in [
-        "browser",
-        "contact",
-        "engines",
-        "floats",
-        "recipes",
-        "tutorial",
-        "unity-and-bevy",
-        "world",
+        "build/browser",
+        "build/contact",
+        "build/engines",
+        "build/floats",
+        "build/recipes",
+        "start/tutorial",
+        "build/unity-and-bevy",
+        "build/world",
     ] {
         let text = fs::read_to_string(root().join(format!("docs/{guide}.md"))).unwrap();
         let blocks = text.split("```").skip(1).step_by(2).filter_map(|it| it.split_once('\n'));

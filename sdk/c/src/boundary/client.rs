@@ -80,7 +80,7 @@ pub unsafe extern "C" fn surefoot_client_neighbours(
     unsafe { copy_seen(client, |it| it.neighbours(Time(now_ns)), (neighbours, capacity), count) }
 }
 
-/// The same for the figures that your own servers stream, which docs/figures.md explains.
+/// The same for the figures that your own servers stream, which docs/build/figures.md explains.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn surefoot_client_figures(
     client: Option<&mut SurefootClient>,

@@ -32,7 +32,7 @@ pub const SUREFOOT_BOT_BYTES: usize = 256;
 const NO_HOOK: &str = "the rules have events, but do not announce them. Export the variable `void \
     (*surefoot_emitting)(const uint64_t *count, const void *event, size_t size);`, which must not be \
     static or hidden. Just before writing each event, call `if (surefoot_emitting) \
-    surefoot_emitting(&state->count, &event, sizeof event);`. See docs/world.md";
+    surefoot_emitting(&state->count, &event, sizeof event);`. See docs/build/world.md";
 
 pub type BotMemory = [u64; SUREFOOT_BOT_BYTES / 8];
 /// Room for any input, command or fact.
@@ -41,7 +41,7 @@ type Aligned = [u64; MAX_INPUT_BYTES.div_ceil(8)];
 /// A world and its rules of movement. The servers and the client all run them.
 ///
 /// Each callback must be pure, and give the same bytes on every processor: no clock, no globals
-/// that change, and only the floating point of docs/floats.md. Many threads call them at once. None
+/// that change, and only the floating point of docs/build/floats.md. Many threads call them at once. None
 /// may throw, jump out or call this library.
 ///
 /// Inputs and commands may hold any bytes. Every buffer is aligned to 8 bytes, and those that a
@@ -147,7 +147,7 @@ pub struct SurefootRules {
     /// that says why not. A patch asks that of every saved player.
     pub validate:
         Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void) -> *const c_char>,
-    /// Whether the state has a `SurefootClock`. docs/world.md explains this and the rest.
+    /// Whether the state has a `SurefootClock`. docs/build/world.md explains this and the rest.
     pub has_clock: bool,
     /// Where the clock is in the state.
     pub clock_offset: u32,
@@ -156,7 +156,7 @@ pub struct SurefootRules {
     /// A multiple of 8, up to 64.
     pub fact_bytes: u32,
     /// Where the state has a `uint64_t` count of events, followed directly by a ring of them. To emit
-    /// one, a step must tell `surefoot_emitting` (see docs/world.md), and write `ring[count++ % event_slots]`.
+    /// one, a step must tell `surefoot_emitting` (see docs/build/world.md), and write `ring[count++ % event_slots]`.
     pub events_offset: u32,
     /// How many the ring holds, and so one step can emit. 0 if there are none.
     pub event_slots: u32,
@@ -171,7 +171,7 @@ pub struct SurefootRules {
             fact: *mut c_void,
         ) -> *const c_char,
     >,
-    /// Optional. Fills in the 8 bytes that other players are shown of this one. docs/views.md explains
+    /// Optional. Fills in the 8 bytes that other players are shown of this one. docs/build/views.md explains
     /// this and the rest.
     pub appearance:
         Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void, bytes: *mut u8)>,
@@ -195,9 +195,9 @@ pub struct SurefootRules {
             other: *const SurefootPresence,
         ) -> u8,
     >,
-    /// Optional. How players block and push each other. docs/contact.md explains it.
+    /// Optional. How players block and push each other. docs/build/contact.md explains it.
     pub contact: SurefootContact,
-    /// Optional. How they carry each other. docs/riding.md explains it.
+    /// Optional. How they carry each other. docs/build/contact.md#riding explains it.
     pub riding: SurefootRiding,
 }
 

@@ -6,8 +6,8 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 
 use surefoot::server::api::Release;
 
-use crate::studio::wait_until;
-use crate::world::{Fault, NARROW, PLAYER, World};
+use crate::studio::{Studio, wait_until};
+use crate::world::{Build, Fault, NARROW, PLAYER, World};
 
 #[test]
 fn every_server_serves_the_open_world_once_patch_has_returned() {
@@ -108,7 +108,7 @@ fn a_patch_does_not_drain_a_server_that_has_restarted_meanwhile() {
     assert_ne!(format!("{:?}", status.servers[1].loads[0].condition), "Draining");
 }
 
-/// An address at which `server` seems to be of `9f52cbd2`, whose answers lack one field.
+/// An address at which `server` seems to be of release 0.6, whose answers lack one field.
 fn disguise_as_old(server: SocketAddr) -> SocketAddr {
     fn relay(mut from: &TcpStream, mut to: &TcpStream) {
         let (field, mut buffer) = (b"lists_residents", vec![0; 1 << 16]);
@@ -156,7 +156,7 @@ fn a_patch_from_a_release_before_the_last_is_refused() {
     });
     let report = world.patch(&world.build("-DVERSION=2"), &[], 1);
     assert!(
-        report.contains("nothing was done") && report.contains("to 5205a21d first"),
+        report.contains("nothing was done") && report.contains("to release 0.7 first"),
         "{report}"
     );
 }
@@ -266,4 +266,15 @@ fn a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opene
     world.as_server(0, &world.first, "patch", 0);
     world.patch(&next, &[], 0);
     assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
+}
+
+#[test]
+fn a_release_of_an_earlier_format_is_no_way_back_for_a_game_with_facts() {
+    let studio = Studio::new();
+    let world = World::of(Build::new(&studio, "-DFACTS=1"), studio);
+    stage_first_as_of_an_earlier_format(&world);
+    let next = world.build(&format!("-DFACTS=1 {NARROW}"));
+    world.patch(&next, &["--keep-closed"], 0);
+    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
+    world.patch(&next, &[], 0);
 }

@@ -47,7 +47,7 @@ pub struct Playing(Child);
 impl Build {
     pub fn new(studio: &Studio, macros: &str) -> Build {
         let (source, name) = (Path::new("sdk/host/tests/tally/tally.c"), macros.replace(' ', ""));
-        let library = std::env::current_exe().unwrap().with_file_name("libsurefoot_c.so");
+        let library = crate::studio::library("surefoot-c", "so");
         let cc = |name: String, flags: &str| {
             studio.cc(&name, &format!("{macros} -Wno-unused-parameter {flags}"), &[source])
         };

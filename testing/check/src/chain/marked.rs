@@ -4,7 +4,7 @@ use surefoot_game::{Playtest, Tick};
 
 use super::{Chain, Explained};
 use crate::Promise;
-use crate::bodies::{are_marked, find_path_by_guesses};
+use crate::bodies::{find_path_by_guesses, may_lack_offers};
 use crate::search::{Options, same};
 use crate::violation::{Verdict, broken};
 
@@ -34,10 +34,8 @@ impl<G: Playtest> Chain<G> {
     /// Whether a replay that has failed may have lacked an offer.
     pub(super) fn may_lack_offers(&self, game: &G, leg: &Leg<G>) -> bool {
         let ((start, from), end) = (&leg.from, leg.from.0 + leg.ticks.len() as u64);
-        // A cheat can name an offer that it never received.
-        (are_marked(game, from, &leg.to) || !leg.honest)
-            && self.history.told.range(*start + 1..).next().is_none_or(|(tick, _)| *tick > end)
-            && !self.history.heard().are_complete(game, from, &leg.to)
+        let known = (self.history.heard(), &self.history.told);
+        may_lack_offers(game, known, [(*start, from), (end, &leg.to)], leg.honest)
     }
 
     pub(super) fn put_off(&mut self, leg: Leg<G>) {

@@ -2,10 +2,11 @@
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{DatedOffer, OfferedBody, Offers, Playtest, Tick, WorldTime};
-use surefoot_wire::offer;
+use surefoot_wire::codec::Reader;
+use surefoot_wire::{Rejected, offer};
 
 use super::Checker;
-use crate::bodies::Bodies;
+use crate::bodies::{Bodies, are_marked};
 use crate::record::Entry;
 use crate::search::same;
 use crate::violation::{Objection, Verdict, broken};
@@ -111,6 +112,31 @@ impl<G: Playtest> Checker<G> {
             audit.judge(self.session, tick, broken(Promise::C1, detail));
         }
         true
+    }
+
+    /// Takes what leaders have written of the session, if the way from the head to `state` has a mark.
+    #[inline(always)]
+    pub(super) fn fetch_marked_steps(&mut self, audit: &mut Audit<G>, state: &G::State) {
+        if are_marked(&*audit.game, &self.chain.state, state)
+            && let Some(steps) = audit.marked_steps.as_ref().map(|it| it.take(self.session))
+        {
+            self.marked_steps_told(audit, steps).expect("they have been read once");
+        }
+    }
+
+    #[cold]
+    pub(crate) fn marked_steps_told(
+        &mut self,
+        audit: &mut Audit<G>,
+        steps: Vec<u8>,
+    ) -> Result<(), Rejected> {
+        let mut reader = Reader::new(&steps);
+        while !reader.is_empty() {
+            let (_, tick, offers) = offer::read_marked_step(&mut reader)?;
+            self.offers_told(tick, &offers);
+        }
+        audit.note(Some(self.session), || Entry::MarkedSteps { steps });
+        Ok(())
     }
 
     /// Notes what a leader says that the step for `tick` went by.

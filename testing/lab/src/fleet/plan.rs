@@ -33,7 +33,7 @@ pub struct Run {
     pub config: Config,
 }
 
-/// What the file says of one run. `docs/fleet.md` describes each key.
+/// What the file says of one run. `docs/test/fleet.md` describes each key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Keys {

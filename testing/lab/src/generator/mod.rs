@@ -13,13 +13,14 @@ mod xdp;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
+use surefoot_check::MarkedSteps;
 use surefoot_game::{Loaded, Playtest};
 use surefoot_load::views::{Audience, Ledger, RewindReport, ViewTally};
 use surefoot_load::{Crowd, Hit, OfflinePlayers, Replay, Scenario, Setup, Tally};
@@ -62,6 +63,8 @@ pub struct Plan<'a> {
     pub offline: OfflinePlayers,
     /// One input in so many is traced, if the servers' traces are collected.
     pub trace_one_in: Option<u32>,
+    /// The folder that the servers' `marked_steps` names.
+    pub marked_steps: Option<PathBuf>,
     /// The cores of each thread.
     pub cores: &'a [Vec<usize>],
     /// Each view server, with the cores of the threads of watchers that are started for it.
@@ -105,10 +108,7 @@ impl Generators {
         let (herd, sources) = sources::start(plan, &*game)?;
         let ledger = (!plan.audiences.is_empty()).then(|| Arc::new(Ledger::new(herd)));
         let audiences = ledger.as_ref().map(|ledger| plan.start_audiences(&game, ledger));
-        let rewinders = (plan.play.rewinds > 0).then(|| {
-            rewinds::start(plan, &*game, ledger.as_ref().context("--rewinds needs --views")?)
-        });
-        let rewinders = rewinders.transpose()?;
+        let rewinders = plan.start_rewinders(&*game, ledger.as_ref())?;
         let mut all = Generators {
             start,
             go,
@@ -120,6 +120,7 @@ impl Generators {
             status,
         };
         let count = plan.cores.len() as u32;
+        let marked_steps = plan.marked_steps.clone().map(|it| Arc::new(MarkedSteps::new(it)));
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
             let setup = Setup { part: plan.part_of_thread(index), ..setup.clone() };
             let record = plan.create_record(setup.part)?;
@@ -132,11 +133,13 @@ impl Generators {
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
             let (lean, rehearses, one_in) = (plan.play.lean, plan.play.rehearse, plan.trace_one_in);
             let read_backs = READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize);
+            let marked_steps = marked_steps.clone();
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
                     record.into_iter().for_each(|sink| crowd.record_to(Box::new(sink)));
                     ledger.into_iter().for_each(|ledger| crowd.keep_ledger(ledger));
+                    marked_steps.into_iter().for_each(|it| crowd.audit().read_marked_steps(it));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
                     crowd.limit_read_backs(read_backs);
@@ -268,6 +271,15 @@ impl Plan<'_> {
             .check(&self.status.identity)
             .context("this lab does not match the cluster")?;
         Ok(game)
+    }
+
+    fn start_rewinders(
+        &self,
+        game: &impl Playtest,
+        ledger: Option<&Arc<Ledger>>,
+    ) -> Result<Option<rewinds::Rewinders>> {
+        let start = || rewinds::start(self, game, ledger.context("--rewinds needs --views")?);
+        (self.play.rewinds > 0).then(start).transpose()
     }
 
     fn start_audiences<G: Playtest>(

@@ -70,6 +70,9 @@ impl<G: Playtest> Device<G> {
             return;
         }
         let Some(client) = &mut self.client else { return };
+        if let Some(heard) = self.joining.as_mut().and_then(|it| it.heard.as_mut()) {
+            heard.note(now, packet);
+        }
         let (meter, id) = (&mut self.meter, self.client_id);
         let was_playing = self.joining.is_none();
         let checked_before = stage.audit.findings().states_checked;

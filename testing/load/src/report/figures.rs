@@ -28,6 +28,7 @@ impl Tally {
             },
             violations: self.violations,
             violation_examples: self.violation_examples.clone(),
+            slow_read_backs: self.slow_read_backs.clone(),
             states_undecided: self.undecided.values().sum(),
             states_undecided_by_reason: self.undecided.clone(),
             honest_states_undecided: self.honest_states_undecided,

@@ -1,4 +1,4 @@
-//! The outcome of a run, as it is written to JSON. `docs/verdicts.md` defines each figure.
+//! The outcome of a run, as it is written to JSON. `docs/test/verdicts.md` defines each figure.
 
 mod bad_machines;
 mod figures;
@@ -13,6 +13,7 @@ use surefoot_check::Undecided;
 use surefoot_node::settings::Replies;
 
 use crate::scenario::{Action, Throttle};
+pub use crate::tally::{SlowReadBacks, SlowShard};
 pub use stages::{Cause, SampleFigures, ServerTraces, Stage, StageFigures, TracedInput};
 pub use table::Table;
 pub use verdicts::percent;
@@ -127,6 +128,9 @@ pub struct Report {
     pub violations: u64,
     /// The first few of them.
     pub violation_examples: Vec<String>,
+    /// The shards with read-backs that took 5 s or more, or got no answer.
+    #[serde(default)]
+    pub slow_read_backs: SlowReadBacks,
     /// States that the checker could not replay, and that are not among those checked.
     pub states_undecided: u64,
     /// The same, by reason.

@@ -19,7 +19,7 @@ const TOLERANCE_US: u32 = 50;
 /// The servers' traces by session and tick, each with its server's ID.
 pub type ServerTraces = BTreeMap<(u64, u64), (u16, Stages)>;
 
-/// A part of an input's way, in order. `docs/trace.md` says where each begins and ends.
+/// A part of an input's way, in order. `docs/internals/lab.md` says where each begins and ends.
 #[derive(
     Clone,
     Copy,

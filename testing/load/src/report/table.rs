@@ -32,6 +32,8 @@ impl Display for Report {
             writeln!(f, "{:<7}{:<10}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
         }
         self.violation_examples.iter().try_for_each(|it| writeln!(f, "violation: {it}"))?;
+        let unread = self.slow_read_backs.iter().filter(|(_, it)| it.unanswered > 0);
+        unread.take(20).try_for_each(|(id, it)| writeln!(f, "read-back: shard {id}: {it}"))?;
         self.warnings.iter().try_for_each(|it| writeln!(f, "note: {it}"))?;
         match self.passed {
             true => writeln!(f, "\nPASSED"),

@@ -1,4 +1,4 @@
-//! A scenario: who plays, how, and what goes wrong. `docs/scenarios.md` describes the file.
+//! A scenario: who plays, how, and what goes wrong. `docs/test/scenarios.md` describes the file.
 
 mod fault;
 mod mtu;

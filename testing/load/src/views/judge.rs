@@ -72,7 +72,7 @@ pub(super) struct Sightings {
     nearest_received: u64,
 }
 
-/// The report's `views`. `docs/views.md` explains each key.
+/// The report's `views`. `docs/internals/lab.md` explains each key.
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "the guide explains each key")]
 pub struct ViewReport {

@@ -46,7 +46,7 @@ pub struct RewindJudge {
     report: RewindReport,
 }
 
-/// The report's `rewinds`. `docs/rewind.md` explains each key.
+/// The report's `rewinds`. `docs/internals/lab.md` explains each key.
 #[derive(Clone, Debug, Default, Serialize)]
 #[expect(missing_docs, reason = "the guide explains each key")]
 pub struct RewindReport {

@@ -61,7 +61,7 @@ pub(super) struct ScreenTally {
     off_rewind: u64,
 }
 
-/// The report's `views.drawn`. `docs/views.md` explains each key.
+/// The report's `views.drawn`. `docs/internals/lab.md` explains each key.
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "the guide explains each key")]
 pub struct ScreenReport {

@@ -35,7 +35,7 @@ fn every_short_scenario_with_no_fault_but_a_kill_passes() {
 
 #[test]
 fn every_scenario_parses_and_is_documented() {
-    let page = |name| std::fs::read_to_string(format!("{ROOT}/docs/{name}.md")).unwrap();
+    let page = |name| std::fs::read_to_string(format!("{ROOT}/docs/test/{name}.md")).unwrap();
     let (guide, list) = (page("scenarios"), page("scenario-list"));
     for (path, _, scenario) in shipped() {
         assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());

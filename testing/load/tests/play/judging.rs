@@ -215,6 +215,9 @@ fn a_session_that_cannot_be_read_back_fails_the_run_and_is_not_called_lost() {
     let players = &outcome.report.players;
     assert_eq!((players.sessions_unanswered, players.sessions_lost), (1, 0));
     assert_eq!(outcome.broken(), ["read-back"]);
+    let [shard] = Vec::from_iter(outcome.report.slow_read_backs.values())[..] else { panic!() };
+    assert_eq!((shard.unanswered, shard.answered), (1, 0));
+    assert!(shard.example.ends_with("and heard nothing"), "{shard}");
 }
 
 #[test]

@@ -365,6 +365,7 @@ impl<const CODES: bool> World<CODES> {
             };
             let mut worker =
                 Worker::new(Time(0), Arc::new(Rules(**game, planted)), setup, Vec::new());
+            worker.set_facts(None);
             worker.set_extrapolation(if CODES { game.extrapolation() } else { 0 });
             for id in 0..SERVERS {
                 let workers =

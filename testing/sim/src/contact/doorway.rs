@@ -19,6 +19,9 @@ const BOARDS_MM: i64 = 100_000;
 const TOP_SPEED: i64 = 100;
 const WALK: i64 = 60;
 const GRIP: i64 = 5;
+/// A sprinter is this many times as fast, and needs no run-up. The time that anybody may bank then covers
+/// more than an offer's reach, as it does at the usual speed after a takeover.
+const SPRINT: i64 = 4;
 /// A charger backs off once in so many ticks, and then runs at the doorway again.
 pub(super) const CHARGE_TICKS: u64 = 200;
 const IDS_A_PART: u64 = 1_000_000;
@@ -41,6 +44,14 @@ pub(super) enum Part {
     Sleeper,
     /// It walks through the doorway with a crowd.
     Walker,
+    /// It stands on one spot with many others, against the guards, and fills a cheat's offer.
+    Friend,
+    /// A cheat who starts on that spot.
+    Creeper,
+    /// A cheat who is spawned beside the guards, and runs at once.
+    Newcomer,
+    /// A cheat who dashes at the guards from beyond an offer's reach, and holds its inputs back.
+    Sprinter,
 }
 
 pub(crate) struct Doorway;
@@ -75,11 +86,18 @@ impl Part {
     }
 
     pub fn cheats(self) -> bool {
-        matches!(self, Part::Cheat | Part::Sleeper)
+        use Part::*;
+        matches!(self, Cheat | Sleeper | Creeper | Newcomer | Sprinter)
     }
 
     pub fn of(session: SessionId) -> Part {
         u8::try_from(session.0 / IDS_A_PART).ok().and_then(Part::from_repr).unwrap_or(Part::Rover)
+    }
+}
+
+impl State {
+    fn is_sprinter(&self) -> bool {
+        self.part == Part::Sprinter as u8
     }
 }
 
@@ -116,6 +134,10 @@ impl Game for Doorway {
             Part::Cheat => [-4_000, nth % 8 * 1_200 - 600],
             Part::Sleeper => [-1_500, 400],
             Part::Walker => [-4_000 - nth % 1_000 / 14 * 1_200, nth % 14 * 1_200 - 7_800],
+            Part::Friend => [-320, 400],
+            Part::Creeper => [-310, 400],
+            Part::Newcomer => [-500 - nth % 4 * 300, if nth % 2 == 0 { -400 } else { 400 }],
+            Part::Sprinter => [-13_000, if nth % 2 == 0 { -400 } else { 400 }],
         };
         let team = u8::from(part == Part::Rover && luck(32) % 3 == 0);
         State { position, part: part as u8, team, ..State::zeroed() }
@@ -127,7 +149,7 @@ impl Game for Doorway {
 
     fn step_among(&self, state: &mut State, input: &Input, near: &Near) {
         state.world.advance();
-        if state.part == Part::Guard as u8 {
+        if state.part == Part::Guard as u8 || state.part == Part::Friend as u8 {
             return;
         }
         let (from, mut wanted) =
@@ -143,6 +165,7 @@ impl Game for Doorway {
         let (wanted, old) = (at_most(wanted, TOP_SPEED), state.velocity.map(i64::from));
         let change = at_most([0, 1].map(|axis| wanted[axis] - old[axis]), GRIP);
         let [x, z] = at_most([0, 1].map(|axis| old[axis] + change[axis]), TOP_SPEED);
+        let [x, z] = if state.is_sprinter() { wanted.map(|it| it * SPRINT) } else { [x, z] };
         let [x, _, z] = near.slide(from, [x, 0, z], |[x, _, z]| {
             let moves = [[x, 0, z], [x, 0, 0], [0, 0, z]].into_iter();
             moves
@@ -217,14 +240,17 @@ impl Playtest for Doorway {
         let toward = |[to_x, to_z]: [i64; 2], speed| at_most([to_x - x, to_z - z], speed);
         let wish = match Part::from_repr(predicted.part).unwrap_or(Part::Rover) {
             Part::Rover => toward([-3_000 + aim[0], aim[1]], TOP_SPEED),
-            Part::Guard => [0; 2],
+            Part::Guard | Part::Friend => [0; 2],
             Part::Bystander => {
                 toward([5_000, if *count % 200 < 100 { 3_000 } else { -3_000 }], WALK)
             }
             Part::Charger | Part::Cheat if *count % CHARGE_TICKS < CHARGE_TICKS / 3 => {
                 toward([-6_000 + aim[0], 2 * aim[1]], TOP_SPEED)
             }
-            Part::Sleeper => [TOP_SPEED, 0],
+            Part::Sprinter if *count % CHARGE_TICKS < CHARGE_TICKS * 2 / 3 => {
+                toward([-13_000, 400 * z.signum()], TOP_SPEED * SPRINT).map(|it| it / SPRINT)
+            }
+            Part::Sleeper | Part::Creeper | Part::Newcomer | Part::Sprinter => [TOP_SPEED, 0],
             Part::Charger | Part::Cheat => toward([x.max(0) + 2_000, aim[1]], TOP_SPEED),
             Part::Walker if x < WALL_MM => toward([x.max(-1_000) + 1_500, aim[1] * 2 / 3], WALK),
             Part::Walker => toward([x + 3_000, z + z.signum() * 1_000], WALK),
@@ -238,7 +264,8 @@ impl Playtest for Doorway {
 
     fn check_limits(&self, before: &State, after: &State, steps: u64) -> Result<(), String> {
         let ([from_x, _, from_z], [x, _, z]) = (self.position(before), self.position(after));
-        let most = steps.saturating_mul(TOP_SPEED as u64 + 16);
+        let speed = TOP_SPEED * if after.is_sprinter() { SPRINT } else { 1 };
+        let most = steps.saturating_mul(speed as u64 + 16);
         match () {
             () if !is_floor(x, z) => Err(format!("bounds: at {x}, {z}")),
             () if x.abs_diff(from_x).max(z.abs_diff(from_z)) > most => {

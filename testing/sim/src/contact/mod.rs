@@ -69,7 +69,7 @@ impl<G: Playtest> World<G> {
             // A wall is promised to hold through one fault at a time.
             self.contact.may_fail = match self.plan.scene {
                 Some(Scene::Wall) => self.plan.faults.is_empty() && self.rng.chance(0.4),
-                Some(Scene::Gate) => false,
+                Some(Scene::Gate | Scene::Cheats) => false,
                 _ => self.rng.chance(0.5),
             };
             self.events.add(self.now, Event::ReadBodies);
@@ -103,6 +103,7 @@ impl<G: Playtest> World<G> {
             let id = RequestId(FIRST_REQUEST + self.contact.requests);
             self.contact.unanswered.insert(id, (shard, self.now));
             self.send_to_leader(shard, Arrival::Request(id, Request::Presences { shard }));
+            self.send_to_leader(shard, Arrival::ViewServer(view_server().players));
         }
         self.after(FEED_TAKES, Event::MakeOffers);
     }

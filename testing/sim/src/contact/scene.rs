@@ -25,6 +25,8 @@ pub enum Scene {
     Yard,
     /// Some run at three guards in a doorway, while servers or the view server crash. No honest player may pass, nor a cheat without a fault
     Wall,
+    /// Cheats try to keep those guards out of their offers: by a stack of friends, by running as they log in, or by a burst from afar while servers crash. None may pass
+    Cheats,
     /// Two hundred walk through that doorway, with no fault and a round trip of 100 ms
     Gate,
 }
@@ -58,16 +60,22 @@ impl Scene {
             return Plan { scene: Some(self), players: plan.players.max(4), ..plan };
         }
         let kills = [Fault::Crash, Fault::FadingCrash, Fault::Bounce, Fault::Stop];
-        let has_kills = self == Scene::Wall && rng.chance(0.5);
+        let trick = (self == Scene::Cheats)
+            .then(|| rng.one_of([Part::Creeper, Part::Newcomer, Part::Sprinter]));
+        let has_kills = (self == Scene::Wall || trick == Some(Part::Sprinter)) && rng.chance(0.5);
         let faults =
             fixed.faults.clone().unwrap_or(if has_kills { kills.into() } else { Vec::new() });
-        let seconds = fixed.seconds.or(Some(if self == Scene::Wall { 8 } else { 30 }));
+        let seconds = fixed.seconds.or(Some(if self == Scene::Gate { 30 } else { 8 }));
         let (story, faults) = (Some(Story::Within), Some(faults));
         let plan = Plan::draw(&Fixed { story, faults, seconds, ..fixed }, rng);
         let rtt_ms =
             if self == Scene::Wall { rng.one_of([20.0, 100.0, 100.0, 250.0]) } else { 100.0 };
-        let cast = match self {
-            Scene::Wall => {
+        let cast = match (self, trick) {
+            (_, Some(Part::Creeper)) => {
+                vec![(Part::Guard, 3), (Part::Friend, rng.within(30..=40)), (Part::Creeper, 1)]
+            }
+            (_, Some(trick)) => vec![(Part::Guard, 3), (trick, rng.within(1..=4))],
+            (Scene::Wall, _) => {
                 let cheats = rng.within(1..=2);
                 vec![
                     (Part::Guard, 3),
@@ -104,9 +112,12 @@ impl Scene {
 
 fn population(part: Part, share: f64, rng: &mut Rng) -> Population {
     use Behaviour::*;
-    let join_s = if matches!(part, Part::Guard | Part::Walker) { 0.0 } else { OTHERS_JOIN_S };
+    let is_early = matches!(part, Part::Guard | Part::Walker | Part::Friend);
+    let join_s = if is_early { 0.0 } else { OTHERS_JOIN_S };
     let cheat = rng.one_of([HoldThenDump, HoldThenDump, FastClock, ExtremeFields, Equivocate]);
-    let is_sleeper = part == Part::Sleeper;
+    let (is_sleeper, is_sprinter) = (part == Part::Sleeper, part == Part::Sprinter);
+    let jumps_the_gun = is_sleeper || part == Part::Newcomer;
+    let cheat = if is_sprinter { HoldThenDump } else { cheat };
     let returns = matches!(part, Part::Charger | Part::Cheat) && rng.chance(0.4);
     Population {
         leave_s: returns.then_some(Span::between(3.0, 5.0)),
@@ -119,15 +130,15 @@ fn population(part: Part, share: f64, rng: &mut Rng) -> Population {
         },
         name: format!("{part:?}"),
         share,
-        network: if is_sleeper { "clean" } else { "far" }.into(),
+        network: if jumps_the_gun || is_sprinter { "clean" } else { "far" }.into(),
         ids: Ids::Sequential,
         id_start: Some(part.first_id()),
         join_s: Span::between(join_s, join_s + 0.2),
         honest: !part.cheats(),
-        behaviour: part.cheats().then_some(if is_sleeper { FastClock } else { cheat }),
-        send_hz: is_sleeper.then_some(Span::exactly(1_000.0)),
-        hold_s: Span::between(0.2, 0.6),
-        every_s: Span::between(0.6, 1.0),
+        behaviour: part.cheats().then_some(if jumps_the_gun { FastClock } else { cheat }),
+        send_hz: jumps_the_gun.then_some(Span::exactly(1_000.0)),
+        hold_s: if is_sprinter { Span::between(0.4, 1.2) } else { Span::between(0.2, 0.6) },
+        every_s: if is_sprinter { Span::between(1.2, 1.5) } else { Span::between(0.6, 1.0) },
         ..Population::default()
     }
 }
@@ -154,7 +165,9 @@ impl Tracks {
         // Once the guards have left, the others' last steps may pass.
         let guards = self.0.iter().filter(|it| Part::of(*it.0) == Part::Guard);
         let held_until = guards.filter_map(|(_, track)| track.keys().last()).min().copied();
-        for (session, track) in self.0.iter().filter(|_| scene == Scene::Wall) {
+        for (session, track) in
+            self.0.iter().filter(|_| matches!(scene, Scene::Wall | Scene::Cheats))
+        {
             let part = Part::of(*session);
             if part != Part::Charger && !part.cheats() {
                 continue;
@@ -162,10 +175,13 @@ impl Tracks {
             let (first, until) =
                 (track.keys().next().copied().unwrap_or(0), held_until.unwrap_or(0));
             let played = play_ticks.min(until.saturating_sub(first));
+            let tries_once = matches!(part, Part::Sleeper | Part::Creeper | Part::Newcomer);
             figures.charges[usize::from(part.cheats())] +=
-                if part == Part::Sleeper { 1 } else { played / CHARGE_TICKS };
+                if tries_once { 1 } else { played / CHARGE_TICKS };
             match track.range(..until).find(|(_, at)| at[0] > WALL_MM) {
-                Some(_) if part.cheats() && !is_calm => figures.cheats_through += 1,
+                Some(_) if part.cheats() && !is_calm && scene == Scene::Wall => {
+                    figures.cheats_through += 1
+                }
                 Some((time, _)) => {
                     return Err(format!("{part:?} {session} passed the guards at {time}"));
                 }

@@ -1,4 +1,4 @@
-//! What `docs/views.md` promises, held against every view of a run.
+//! What `docs/build/views.md` promises, held against every view of a run.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! What `docs/riding.md` promises of a view.
+//! What `docs/build/contact.md#riding` promises of a view.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! What `docs/figures.md` promises, held against every datagram of a run.
+//! What `docs/build/figures.md` promises, held against every datagram of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -220,7 +220,7 @@ impl Host for Machine {
         }
         self.scene.travel().await;
         let mut server = self.scene.server(self.id);
-        server.noted = server.noted.max(Some(tip).filter(|_| server.disk_failures == 0));
+        server.noted = server.noted.max((server.disk_failures == 0).then_some(tip));
         server.disk_failures == 0
     }
 
@@ -236,7 +236,8 @@ impl Host for Machine {
         0
     }
 
-    fn publish(&self, facts: Arc<Facts>) {
+    fn publish(&self, facts: Option<Arc<Facts>>) {
+        let Some(facts) = facts else { return };
         let listing = listing_of(&facts);
         tracing::debug!("server {} publishes {} {listing:?}", self.id.0, facts.position);
         let verdict = self.scene.judge.borrow().check_whole(&listing);

@@ -171,7 +171,10 @@ impl<'a> Fleet<'a> {
     async fn ask(&self, member: &Member) -> Result<Progress> {
         let response = self.request(Method::POST, member, PROGRESS_PATH)?.send().await?;
         let progress: Progress = response.error_for_status()?.json().await?;
-        ensure!(progress.lists_residents, "its release is too old: upgrade it to 5205a21d first");
+        ensure!(
+            progress.lists_residents,
+            "its release is too old: upgrade it to release 0.7 first"
+        );
         Ok(progress)
     }
 }

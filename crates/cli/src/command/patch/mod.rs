@@ -1,4 +1,4 @@
-//! `surefoot stage` and `surefoot patch`. `docs/patching.md` is their manual.
+//! `surefoot stage` and `surefoot patch`. `docs/operate/patching.md` is their manual.
 //!
 //! `patch` means "run the build that I am". It keeps nothing but the cluster's record, so it can be
 //! cut short anywhere and run again: from the new build to go on, or from the old one to go back.
@@ -26,7 +26,7 @@ use surefoot_service::signals::Stop;
 use self::fleet::Fleet;
 pub use self::stages::Choices;
 use self::stages::SERVED_WITHIN;
-use super::{say, up};
+use super::{say, up_dir};
 use crate::config::read_world;
 use crate::{Config, Secrets};
 
@@ -40,7 +40,7 @@ struct Target {
     #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// Without --config: the directory of `surefoot up`
-    #[arg(long, default_value = up::DEFAULT_DIR)]
+    #[arg(long, default_value = up_dir::DEFAULT_DIR)]
     dir: PathBuf,
     /// The new world's file, unless the configuration names it
     #[arg(long, value_name = "FILE")]
@@ -106,7 +106,7 @@ impl Target {
     fn file_of_up(&self) -> Option<PathBuf> {
         let is_named =
             self.config.is_some() || self.sets("coordinator") || is_coordinator_in_environment();
-        Some(up::config_file(&self.dir, 1)).filter(|it| !is_named && it.exists())
+        Some(up_dir::config_file(&self.dir, 1)).filter(|it| !is_named && it.exists())
     }
 
     fn config(&self) -> Result<Config> {

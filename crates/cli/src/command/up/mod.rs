@@ -25,11 +25,11 @@ use self::children::{Bots, GameBackend, Relay, Server, Store, View};
 use self::screen::Screen;
 use super::patch::{Candidate, Choices, DEFAULT_WAIT_S};
 use super::say;
+use super::up_dir::{DEFAULT_DIR, config_file};
 use crate::api::ClusterStatus;
 use crate::config::{CoordinatorConfig, StoreConfig};
 use crate::{AdminClient, Config, Secrets};
 
-pub const DEFAULT_DIR: &str = ".surefoot";
 pub const SECRETS_FILE: &str = "secrets.toml";
 const RELEASES_DIR: &str = "releases";
 /// The servers' HTTP addresses, as `--cluster` takes them.
@@ -230,11 +230,6 @@ fn bring_world_along<G: Game>(
             .context("cannot patch the saved world, which --fresh would erase")?;
     }
     Staging::of(config).keep_only(&ours.release)
-}
-
-/// Where `up` writes the settings of the server with this ID.
-pub fn config_file(dir: &Path, id: u16) -> PathBuf {
-    dir.join(format!("server-{id}.toml"))
 }
 
 /// The first of `count` free ports in a row, from `next` on, which moves past them.

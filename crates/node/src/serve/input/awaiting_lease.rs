@@ -7,6 +7,7 @@
 use surefoot_game::Game;
 use surefoot_wire::Slot;
 
+use super::offers;
 use super::reply::{reply, reply_in_farewell, reply_unasked};
 use crate::serve::players::Players;
 use crate::serve::serving::Serving;
@@ -37,11 +38,14 @@ pub fn answer<G: Game>(serving: &mut Serving<G>) {
     let (lease, now, sessions) = (serving.lease, serving.cx.env.now, &serving.replica.sessions);
     let Players { awaiting_lease, locals, .. } = &mut *serving.players;
     // A client can feign a silence with every packet.
-    let may_tell = |slot: Slot| {
-        sessions.get(slot).is_none_or(|it| locals[usize::from(slot.0)].hot.may_tell(now, it.tick))
+    let may_tell = |slot: Slot, since| {
+        sessions.get(slot).is_none_or(|it| {
+            locals[usize::from(slot.0)].hot.may_tell(now, it.tick)
+                && !offers::awaits_first(it, now - since)
+        })
     };
     let due = awaiting_lease
-        .extract_if(.., |slot, since| lease.was_renewed_since(*since) && may_tell(*slot));
+        .extract_if(.., |slot, since| lease.was_renewed_since(*since) && may_tell(*slot, *since));
     for (slot, _) in Vec::from_iter(due) {
         // The player may have left memory while it waited.
         if serving.local(slot).hot.set_awaits_lease(false)

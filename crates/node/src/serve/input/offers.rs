@@ -4,8 +4,11 @@
 
 use std::time::Duration;
 
+use surefoot_game::TICK;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Fence, Game, MAX_BODIES, OFFER_LIFE_TICKS, Offer, OfferedBody, WorldTime};
+use surefoot_game::{
+    DatedOffer, Fence, Game, MAX_BODIES, OFFER_LIFE_TICKS, Offer, OfferedBody, WorldTime,
+};
 use surefoot_wire::{Slot, offer};
 
 use crate::counters::Count;
@@ -13,10 +16,12 @@ use crate::incident::Call;
 use crate::serve::serving::Serving;
 use crate::state::entry::Entry;
 use crate::state::offers::{MOST_HELD, OfferChange};
-use crate::state::session::HEAD_START;
+use crate::state::session::{HEAD_START, Session};
 
 /// The newest offer is sent this often, until an input has named it.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// A login's first state waits for an offer for this long at most.
+const FIRST_OFFER_WITHIN: Duration = Duration::from_millis(300);
 /// In slowed time, offers come faster than ticks. Their dates may run so far ahead.
 const MOST_TICKS_AHEAD: u64 = 4;
 
@@ -34,11 +39,15 @@ pub fn take<G: Game>(serving: &mut Serving<G>, offer: Offer) {
 fn log<G: Game>(serving: &mut Serving<G>, offer: Offer) -> Option<(Slot, WorldTime)> {
     let world = serving.cx.env.game.contact().and(serving.cx.env.game.surroundings())?;
     let slot = serving.find(offer.own.session).filter(|it| serving.session(*it).playing)?;
+    serving.local(slot).offered_at = serving.cx.env.now;
     let (session, clock) = (serving.session(slot), serving.replica.clock_at(serving.cx.env.now));
     // Inputs that are held up keep the bodies of their own time, and a player who holds them back gains none.
     let behind = session.credit(clock).saturating_sub(HEAD_START);
-    let earliest = world.time(bytes_of(&session.state)) + 1 + behind;
-    let last = session.offers.all().last().filter(|it| it.date + OFFER_LIFE_TICKS >= earliest);
+    let (next_step, last) = (world.time(bytes_of(&session.state)) + 1, session.offers.all().last());
+    // But a banked step that came between the end of one offer and the date of the next would have no fence.
+    let covered_until = last.filter(|it| !is_shut(it)).map(|it| it.date + OFFER_LIFE_TICKS);
+    let earliest = covered_until.unwrap_or_default().clamp(next_step, next_step + behind);
+    let last = last.filter(|it| it.date + OFFER_LIFE_TICKS >= earliest);
     let is_empty = |it: &Offer| it.bodies.is_empty() && it.fence.is_none();
     let is_useless = is_empty(&offer) && last.is_none_or(|it| is_empty(&it.offer))
         || last.is_some_and(|it| it.date >= earliest + MOST_TICKS_AHEAD)
@@ -58,29 +67,39 @@ fn record<G: Game>(
     offer: Offer,
     earliest: WorldTime,
 ) -> Option<WorldTime> {
-    let session = Some(serving.session(slot)).filter(|it| it.offers.all().len() < MOST_HELD)?;
-    let (dated, mut bytes) = (session.offers.date(offer, earliest), Vec::with_capacity(256));
+    // The last place is kept for `Player::renew_offer`.
+    let session = Some(serving.session(slot)).filter(|it| it.offers.all().len() + 1 < MOST_HELD)?;
+    let dated = match session.offers.all().last() {
+        // No step has gone by the login's fence, and no client has been sent it.
+        Some(last) if is_shut(last) && last.date == earliest => DatedOffer { offer, ..*last },
+        _ => session.offers.date(offer, earliest),
+    };
+    let mut bytes = Vec::with_capacity(256);
     offer::write_dated(&mut bytes, session.id, &dated);
     serving.replica.record(&Entry::Offers(slot, OfferChange::Add(&bytes)));
     Some(dated.date)
 }
 
-/// Whether the session rests, and had an offer at its last step.
-pub(in crate::serve) fn has_left_in_company<G: Game>(serving: &Serving<G>, slot: Slot) -> bool {
-    let (game, state) = (&serving.cx.env.game, bytes_of(&serving.session(slot).state));
-    game.contact().zip(game.surroundings()).is_some_and(|(contact, world)| {
-        let seen = contact.touch(state).seen();
-        !serving.session(slot).playing
-            && seen > WorldTime(0)
-            && seen + OFFER_LIFE_TICKS >= world.time(state)
-    })
+/// Whether it is the one that [`fence_in`] makes.
+fn is_shut(dated: &DatedOffer) -> bool {
+    dated.offer.fence == Some(Fence::SHUT) && dated.offer.bodies.is_empty()
 }
 
-/// Holds such a player in place as it logs in, until a view server has found it. With its head start it
-/// could otherwise run through a guard whom it stands beside.
+/// Whether a login that has waited so long should wait on for its first state. A client that began to
+/// predict before its first offer would run into the shut fence.
+pub(super) fn awaits_first<G: Game>(session: &Session<G>, waited: Duration) -> bool {
+    session.offers.all().last().is_some_and(is_shut) && waited < FIRST_OFFER_WITHIN
+}
+
+/// Holds a player in place as it logs in, until a view server has found it. With its head start it could
+/// otherwise run through a guard. With no view server, nobody is solid.
 pub(in crate::serve) fn fence_in<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let (env, session) = (&serving.cx.env, serving.session(slot));
-    let (game, state) = (&*env.game, &session.state);
+    let (game, state, (fed_at, views)) = (&*env.game, &session.state, &env.view_servers);
+    let is_fed = !views.is_empty() && env.now - *fed_at < TICK * OFFER_LIFE_TICKS as u32;
+    if game.contact().is_none() || session.playing || !is_fed {
+        return;
+    }
     let place = || game.body(state).map(|body| (game.position(state), body));
     // If the game's code fails here, the view feed's call will, and quarantine the player.
     let place = env.guard.run(session.id, Call::Position, place).ok().flatten();
@@ -100,9 +119,15 @@ pub(in crate::serve) fn fence_in<G: Game>(serving: &mut Serving<G>, slot: Slot) 
 pub(super) fn repeat<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let (game, session) = (&serving.cx.env.game, serving.session(slot));
     let Some((contact, world)) = game.contact().zip(game.surroundings()) else { return };
-    let Some(date) = session.offers.all().last().map(|it| it.date) else { return };
+    let Some(newest @ &DatedOffer { date, .. }) = session.offers.all().last() else { return };
     let state = bytes_of(&session.state);
-    if contact.touch(state).seen() < date
+    let seen = contact.touch(state).seen();
+    // A loner's client predicts the same by any of its offers.
+    let has_bodies = |it: &DatedOffer| !it.offer.bodies.is_empty();
+    // Until a step has gone by the login's fence, a real offer may take its date.
+    if seen < date
+        && !(is_shut(newest) && date > world.time(state))
+        && (has_bodies(newest) || session.offers.get(seen).is_some_and(has_bodies))
         && date + OFFER_LIFE_TICKS > world.time(state)
         && serving.cx.env.now - serving.players.local(slot).offer_sent_at >= REPEAT_EVERY
     {

@@ -1,10 +1,12 @@
 //! One player, borrowed with all that its steps and its reply touch.
 
+use std::time::Duration;
+
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, Game, Time, WorldTime};
-use surefoot_wire::Epoch;
+use surefoot_game::{Blocks, Game, OFFER_LIFE_TICKS, Time, WorldTime};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::steps::{self, Code};
+use surefoot_wire::{Epoch, offer};
 
 use super::pending::PendingReplies;
 use super::unconfirmed::Unconfirmed;
@@ -12,10 +14,13 @@ use crate::context::Context;
 use crate::incident::{Call, Incident};
 use crate::replica::local::Stepper;
 use crate::serve::local_session::LocalSession;
+use crate::state::offers::MOST_HELD;
 use crate::trace::is_traced;
 
 /// So many come while a leader waits for a commit, or has yet to notice that none will come.
 const MOST_UNSENT_OFFERS: usize = 3;
+/// A player who has been made no offer for this long has no view server.
+const OFFERS_CEASE_AFTER: Duration = Duration::from_secs(1);
 
 pub(in crate::serve) struct Player<'a, G: Game> {
     pub stepper: Stepper<'a, G>,
@@ -46,6 +51,9 @@ impl<G: Game> Player<'_, G> {
         if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
             return Ok(false);
         }
+        if self.cx.env.game.contact().is_some() {
+            self.renew_offer();
+        }
         let world_updates = self.stepper.world_updates(&self.cx.env.game);
         let marks = self.stepper.marks(&self.cx.env.game);
         let Some(blocks) = self.stepper.step::<COPY>(self.cx, input)? else { return Ok(false) };
@@ -63,10 +71,32 @@ impl<G: Game> Player<'_, G> {
         self.note_step::<COPY>(blocks, input).map(|()| true)
     }
 
+    /// Logs the last offer again if the next step would outrun it while view servers are at work. Otherwise a
+    /// jump of the player's time, or a long failover, would free all that it has banked of any fence.
+    fn renew_offer(&mut self) {
+        let (session, env) = (&*self.stepper.session, &self.cx.env);
+        if let Some(last) = session.offers.all().last().filter(|it| it.offer.fence.is_some())
+            && let Some((time, next_step)) = self.stepper.times(env)
+            && (time..next_step).contains(&(last.date + OFFER_LIFE_TICKS))
+            && session.playing
+            && env.now - self.local.offered_at < OFFERS_CEASE_AFTER
+            && session.offers.all().len() < MOST_HELD
+        {
+            let (dated, mut bytes) = (session.offers.date(last.offer.clone(), next_step), vec![]);
+            offer::write_dated(&mut bytes, session.id, &dated);
+            self.stepper.add_offer(&bytes);
+        }
+    }
+
     /// The step just made was marked. Its client needs the latest offer to replay that, and may have lost it.
     #[cold]
     fn explain_mark(&mut self) {
         let session = &self.stepper.session;
+        if let Some(out) = &mut self.cx.io.marked_steps {
+            let used = session.offers.used_for(&*self.cx.env.game, &session.state);
+            let used = Vec::from_iter(used.into_iter().flatten());
+            surefoot_wire::offer::write_marked_step(out, (session.id, session.tick), &used);
+        }
         let time = self.cx.env.game.surroundings().map(|it| it.time(bytes_of(&session.state)));
         if let Some(date) = time.and_then(|it| session.offers.latest_at(it)).map(|it| it.date)
             && std::mem::replace(&mut self.local.explained_offer, date) != date

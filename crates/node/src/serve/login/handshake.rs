@@ -131,10 +131,6 @@ pub(in crate::serve) fn close<G: Game>(serving: &mut Serving<G>, slot: Slot, cha
     serving.change(slot, change);
 }
 
-fn is_void<G: Game>(serving: &Serving<G>, login: &Login, stamp: Stamp) -> bool {
-    serving.players.void_cookies.contains(login.claims.session, stamp)
-}
-
 fn has_room_for<G: Game>(serving: &mut Serving<G>, login: &Login) -> bool {
     let (sessions, id) = (&serving.replica.sessions, login.claims.session);
     let (is_returning, playing) = (sessions.has_played_lately(id), serving.players.census.playing);
@@ -215,7 +211,8 @@ pub(in crate::serve) fn finish_login<G: Game>(
     // A replayed request has an old stamp, and whoever replays it cannot read a new one.
     let is_replayed = stamp < Stamp { at_ns: last.at_ns.saturating_add(LOGIN_EVERY_NS), ..last };
     // With a cookie from before a kick, this login would later pass for one that the kick ended.
-    if is_replayed || session.dismissal_of(stamp).is_some() || is_void(serving, login, stamp) {
+    let is_void = serving.players.void_cookies.contains(login.claims.session, stamp);
+    if is_replayed || session.dismissal_of(stamp).is_some() || is_void {
         return challenge(serving, login);
     }
     if !was_active && !has_room_for(serving, login) {
@@ -227,7 +224,7 @@ pub(in crate::serve) fn finish_login<G: Game>(
     let token_issued_unix_ms = login.claims.issued_unix_ms;
     serving.replica.record_clock(serving.cx);
     // If every replica were lost, nothing else would show that this player has progress to miss.
-    if serving.session(slot).is_newcomer && !serving.local(slot).stored.has_state() {
+    if serving.session(slot).is_newcomer && !serving.local(slot).stored.has_state {
         // A session that has never been changed counts as having nothing to lose.
         if serving.session(slot).revision == 0 {
             serving.change(slot, Change::Rest);
@@ -269,11 +266,8 @@ fn show_the_world<G: Game>(serving: &mut Serving<G>, slot: Slot) -> ControlFlow<
     // A player who has no credit was online a moment ago.
     let is_due = serving.cx.env.game.surroundings().is_some()
         && serving.session(slot).credit(serving.replica.sessions.clock) > 0;
-    let needs_fence = offers::has_left_in_company(serving, slot);
     record_fillers(serving, slot, is_due.into())?;
-    if needs_fence {
-        offers::fence_in(serving, slot);
-    }
+    offers::fence_in(serving, slot);
     ControlFlow::Continue(())
 }
 

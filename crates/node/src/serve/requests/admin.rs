@@ -78,7 +78,9 @@ pub(in crate::serve) fn handle_request<G: Game>(
         &Request::Events { after, limit, .. } => {
             return events::answer(serving, id, (after, limit), respond);
         }
-        Request::CarryEvents { era, carried, .. } => events::carry(serving, *era, carried),
+        Request::CarryEvents { era, carried, may_be_late, .. } => {
+            events::carry(serving, (*era, carried), *may_be_late)
+        }
         Request::LogPosition { .. } | Request::Standing { .. } => {
             unreachable!("the shard answers these in any role")
         }

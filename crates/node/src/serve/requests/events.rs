@@ -31,15 +31,21 @@ pub(in crate::serve) fn answer<G: Game>(
 
 pub(super) fn carry<G: Game>(
     serving: &mut Serving<G>,
-    era: Era,
-    carried: &CarriedEvents,
+    (era, carried): (Era, &CarriedEvents),
+    may_be_late: bool,
 ) -> Response {
+    let (sessions, is_salvaged) =
+        (&serving.replica.sessions, serving.placement.salvaged_in > Era(0));
     // Until the shard is in that era, a step could still be made for one of these events' ticks.
-    if serving.replica.sessions.era < era {
+    if sessions.era < era {
         return Response::Failed(Failure::Busy);
     }
-    if serving.replica.sessions.events.awaits(era) {
-        serving.replica.record(&Entry::EventsCarried(era, carried.clone().into()));
+    let (taken, left_out) = match may_be_late {
+        true => carried.in_order(&sessions.events.page(usize::MAX, era, era), is_salvaged),
+        false => (Some(carried.clone()), 0),
+    };
+    if let Some(taken) = taken.filter(|_| sessions.events.awaits(era)) {
+        serving.replica.record(&Entry::EventsCarried(era, taken.into()));
     }
-    Response::Done
+    Response::LeftOut(left_out)
 }

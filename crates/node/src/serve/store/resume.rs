@@ -186,7 +186,7 @@ fn after_write<G: Game>(serving: &mut Serving<G>, id: SessionId) {
     for operation in serving.players.reads.take_awaiting_write(id) {
         let slot = serving.replica.sessions.find(id).expect("an eviction ends the wait first");
         // A newcomer's login would only wait again, and its client repeats it.
-        if operation.request_id().is_some() || serving.local(slot).stored.has_state() {
+        if operation.request_id().is_some() || serving.local(slot).stored.has_state {
             run(serving, operation, Found::InMemory(slot));
         }
     }

@@ -207,7 +207,7 @@ pub(in crate::serve) struct StoredSession {
     /// The version that the store last confirmed to this leader.
     version: Option<(Tick, u32)>,
     /// Whether the store is known to have some state of this player.
-    has_state: bool,
+    pub has_state: bool,
     /// Whether it is known to be in memory only for the backend's sake, with no visit left to save.
     is_only_requested: bool,
     /// Whether it is of an earlier era, and has been found to be later than its row.
@@ -256,20 +256,12 @@ impl StoredSession {
         self.has_damaged_row
     }
 
-    pub fn set_has_state(&mut self, has_state: bool) {
-        self.has_state = has_state;
-    }
-
     pub fn at(&self) -> u64 {
         self.at
     }
 
     pub fn version(&self) -> Option<(Tick, u32)> {
         self.version
-    }
-
-    pub fn has_state(&self) -> bool {
-        self.has_state
     }
 
     pub fn is_only_requested(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::state::thinning::{restore, thin};
 const SLOTS: u16 = 300;
 
 /// A game whose state is a hash of its inputs, in order.
-struct Hasher;
+pub struct Hasher;
 
 impl Game for Hasher {
     const NAME: &'static str = "hasher";

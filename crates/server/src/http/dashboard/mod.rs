@@ -16,7 +16,7 @@ use surefoot_node::map::ServerId;
 use surefoot_node::punctuality::LateCause;
 use surefoot_node::status::ServerStatus;
 
-use super::caller::Shared;
+use super::caller::{Facts, Shared};
 use super::cluster;
 use crate::Metrics;
 use crate::api::ClusterStatus;
@@ -74,8 +74,8 @@ pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
     })
 }
 
-pub async fn figures(State(hub): Shared) -> Answer<Json<Figures>> {
-    let Json(status) = cluster::status(State(hub.clone()), Default::default()).await?;
+pub async fn figures(State(hub): Shared, facts: Facts) -> Answer<Json<Figures>> {
+    let Json(status) = cluster::status(State(hub.clone()), facts, Default::default()).await?;
     let scrapes = join_all(status.servers.iter().map(|it| scrape(&hub, it.member.id))).await;
     let totals = scrapes.into_iter().flatten().collect();
     let judge = |server: &ServerStatus| {

@@ -101,9 +101,12 @@ pub fn shoves() -> Verdict {
     (delays.len() >= 100 && mean <= Duration::from_millis(200) && corrected == 0, line)
 }
 
-/// 200 make for one doorway of 2.4 m. Overlaps are those of touching pairs, in states of the same world time.
+/// 200 make for one doorway of 2.4 m, and all must get through. Overlaps are those of touching pairs, in states of
+/// the same world time. Each one's corrections are divided by its time until it was through.
 pub fn gate() -> Verdict {
     const CROWD: usize = 200;
+    /// That is over two a second. People pass such a door at about three, and are narrower.
+    const THROUGH_WITHIN_S: u64 = 90;
     let place = |id: i32| [-4_000 - id / 14 * 1_200, id % 14 * 1_200 - 7_800];
     let mut rink = Rink::new(&Vec::from_iter((0..CROWD as i32).map(place)));
     let input = |id: usize, state: &State| {
@@ -116,13 +119,24 @@ pub fn gate() -> Verdict {
     };
     let before = Vec::from_iter(rink.skaters.iter().map(|it| it.corrections()));
     let mut saved = BTreeMap::<WorldTime, BTreeMap<usize, [i32; 2]>>::new();
-    rink.play(100 * SECONDS, input, |rink| {
+    let (began, mut through_after) = (rink.now(), [None; CROWD]);
+    let mut watch = |rink: &mut Rink| {
         for (id, state) in rink.skaters.iter().map(|it| it.saved().unwrap()).enumerate() {
             if state.world.now().0.is_multiple_of(5) {
                 saved.entry(state.world.now()).or_default().insert(id, state.position);
             }
+            if state.position[0] > WALL_REACH {
+                through_after[id].get_or_insert(rink.now() - began);
+            }
         }
-    });
+        through_after.iter().all(Option::is_some)
+    };
+    // The rig takes a wait of half a minute for a failure.
+    for part in 1..=THROUGH_WITHIN_S / 10 {
+        let until = began + Duration::from_secs(10 * part);
+        rink.play_until("the time is up", input, |rink| watch(rink) || rink.now() >= until);
+    }
+    let took = rink.now() - began;
     let mut overlaps = Vec::new();
     for places in saved.values() {
         for (id, one) in places {
@@ -133,16 +147,18 @@ pub fn gate() -> Verdict {
     overlaps.sort_unstable_by(f64::total_cmp);
     let p99_mm = overlaps.get(overlaps.len() * 99 / 100).copied().unwrap_or(f64::INFINITY);
     let rate = |(id, before): (usize, u64)| {
-        (rink.skaters[id].corrections() - before) as f64 / SECONDS as f64
+        let time_in_crowd = through_after[id].unwrap_or(took);
+        (rink.skaters[id].corrections() - before) as f64 / time_in_crowd.as_secs_f64()
     };
     let rates = Vec::from_iter(before.into_iter().enumerate().map(rate));
     let (mean, most) =
         (rates.iter().sum::<f64>() / CROWD as f64, rates.iter().copied().fold(0.0, f64::max));
-    let through = (0..CROWD).filter(|id| rink.position(*id)[0] > WALL_REACH).count();
+    let through = through_after.iter().flatten().count();
     let line = format!(
-        "{through} of {CROWD} through in {SECONDS} s, p99 overlap {p99_mm:.0} mm of {} touches, {mean:.2} corrections \
+        "{through} of {CROWD} through in {:.0} s, p99 overlap {p99_mm:.0} mm of {} touches, {mean:.2} corrections \
          a second each, and {most:.1} at most",
+        took.as_secs_f64(),
         overlaps.len()
     );
-    (through > 0 && p99_mm < 300.0 && mean < 1.0, line)
+    (through == CROWD && p99_mm < 300.0 && mean < 1.0, line)
 }

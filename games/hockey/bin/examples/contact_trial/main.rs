@@ -2,7 +2,10 @@
 //!
 //! It plays the one that it is given, prints a line of figures, and exits with 1 if they miss their aims.
 
+mod bursts;
 mod crowds;
+#[path = "../../tests/rink/guards.rs"]
+mod guards;
 #[path = "../../tests/rink/ride.rs"]
 mod ride;
 #[path = "../../tests/rink/rig.rs"]
@@ -25,12 +28,13 @@ fn main() -> ExitCode {
     let (passed, line) = match std::env::args().nth(1).as_deref() {
         Some("wall") => walls::against_honest_attackers(),
         Some("cheats") => walls::against_cheats(),
+        Some("bursts") => bursts::bursts(),
         Some("bystander") => crowds::bystanders(),
         Some("shove") => crowds::shoves(),
         Some("gate") => crowds::gate(),
         Some("passenger") => passenger(),
         _ => {
-            eprintln!("usage: contact_trial wall|cheats|bystander|shove|gate|passenger");
+            eprintln!("usage: contact_trial wall|cheats|bursts|bystander|shove|gate|passenger");
             return ExitCode::from(2);
         }
     };

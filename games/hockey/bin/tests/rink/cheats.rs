@@ -1,41 +1,16 @@
 //! Ways past three braced guards in a doorway. Each test fails if its cheat gets through.
 
-use std::cell::Cell;
 use std::time::Duration;
 
-use hockey::rink::{DOOR_REACH, WALL_REACH};
+use hockey::rink::WALL_REACH;
 use hockey::{Input, State};
-use surefoot::SessionId;
 use surefoot::player::Ticket;
+use surefoot::{SessionId, Time};
 
-use crate::rig::{Rink, server, towards, view_address};
+use crate::guards::{CHEAT, GAP, GUARDS, charge, deepest, guarded};
+use crate::rig::{Rink, towards, view_address};
 use crate::skater::Skater;
 use crate::studio::token;
-
-const GUARDS: usize = 3;
-const CHEAT: usize = GUARDS;
-/// Between two guards.
-const GAP: i32 = DOOR_REACH / 2;
-
-fn guarded(others: &[[i32; 2]]) -> Rink {
-    let guards = [-DOOR_REACH, 0, DOOR_REACH].map(|z| [0, z]);
-    Rink::new(&[&guards, others].concat())
-}
-
-/// Plays, and returns how far along `x` the cheat's saved position came.
-fn deepest(rink: &mut Rink, ticks: u64, input: impl Fn(usize, &State) -> Input) -> i32 {
-    let input = |id, state: &State| {
-        if id < GUARDS { Input::holding(Input::BRACE) } else { input(id, state) }
-    };
-    let mut deepest = i32::MIN;
-    rink.play(ticks, input, |rink| deepest = deepest.max(rink.position(CHEAT)[0]));
-    println!("deepest: x = {deepest} mm");
-    deepest
-}
-
-fn charge(state: &State) -> Input {
-    towards(state, [state.position[0] + 2_000, GAP])
-}
 
 /// Adds a player who last played at `at`, with nobody near.
 fn log_in(rink: &mut Rink, id: u64, at: [i32; 2]) -> &mut Skater {
@@ -68,6 +43,22 @@ fn nobody_climbs_onto_a_friend_beyond_the_guards() {
     assert!([CHEAT, CHEAT + 1].iter().all(|id| rink.position(*id)[0].abs() < 470));
 }
 
+/// The friend left in the doorway before the guards came. Neither client is modified.
+#[test]
+fn nobody_climbs_onto_a_friend_who_has_logged_in_between_the_guards() {
+    let mut rink = guarded(&[[-2_000, GAP]]);
+    log_in(&mut rink, 4, [0, GAP]).names_offers_itself = false;
+    let brace = |_, _: &State| Input::holding(Input::BRACE);
+    rink.play_until("it is in", brace, |it| it.skaters.iter().all(|it| it.saved().is_some()));
+    let input = |id, state: &State| match (id, state.position[0]) {
+        (CHEAT, ..0) => Input { buttons: Input::RIDE, ..charge(state) },
+        (CHEAT, _) => charge(state),
+        _ => Input::holding(Input::BRACE | Input::CARRY),
+    };
+    assert!((-1_000..0).contains(&deepest(&mut rink, 200, input)));
+    assert_eq!(rink.position(CHEAT + 1), [0, GAP]);
+}
+
 /// The stack is put where twelve friends further back let a cheat go.
 fn with_a_stack_of(friends: usize) {
     let mut rink = guarded(&[&[[-300, GAP]][..], &vec![[-310, GAP]; friends]].concat());
@@ -83,13 +74,11 @@ fn twelve_friends_on_one_spot_open_no_wall() {
 }
 
 #[test]
-#[ignore = "an open hole: see docs/known-issues.md"]
 fn thirty_four_friends_on_one_spot_open_no_wall() {
     with_a_stack_of(34);
 }
 
 #[test]
-#[ignore = "an open hole: see docs/known-issues.md"]
 fn one_who_last_played_alone_cannot_log_in_and_run_through() {
     let mut rink = guarded(&[]);
     let mut passed = Vec::new();
@@ -119,48 +108,34 @@ fn one_who_left_beside_the_guards_cannot_log_in_and_run_through() {
     assert!(deepest(&mut rink, 100, input) < 0);
 }
 
-/// The cheat runs up from beyond an offer's reach, and holds its packets back from there on.
-fn burst(rink: &mut Rink, hold_ms: u64, kills: bool) -> i32 {
-    // The same command is applied only once.
-    let start = -30_000 - hold_ms as i32;
-    rink.face_off(CHEAT as u64, [start, GAP]);
-    let is_running = Cell::new(false);
-    let input = |id, state: &State| {
-        if id == CHEAT && is_running.get() { charge(state) } else { Input::holding(Input::BRACE) }
+/// It is far from everybody, and has banked nearly half a second, when a command puts it beside the guards.
+#[test]
+fn time_that_is_banked_before_a_teleport_carries_nobody_through() {
+    let mut rink = guarded(&[[-100_000, GAP]]);
+    let cheat = &mut rink.skaters[CHEAT];
+    (cheat.names_offers_itself, cheat.is_next_door) = (true, true);
+    let input = |id, _: &State| {
+        if id == CHEAT { Input::push(0, 255) } else { Input::holding(Input::BRACE) }
     };
-    rink.play_until("it is back", input, |it| it.position(CHEAT)[0] < -28_000);
-    let owner = rink.admin.locate(&[SessionId(CHEAT as u64)]).unwrap()[0].owner.unwrap().server;
-    is_running.set(true);
-    rink.skaters[CHEAT].is_next_door = true;
-    rink.play_until("it is near", input, |it| it.position(CHEAT)[0] > -12_110);
-    let began = rink.now();
-    rink.skaters[CHEAT].holds_until = began + Duration::from_millis(hold_ms);
-    if kills {
-        rink.studio.restart(owner.0 as u8, server);
-    }
-    rink.play_until("its time is banked", input, |it| it.now() >= it.skaters[CHEAT].holds_until);
-    rink.skaters[CHEAT].spends_head_start = true;
-    let deepest = deepest(rink, 350, input);
-    rink.play_until("it is protected", input, |it| {
-        it.admin.status().is_ok_and(|it| it.is_protected())
+    rink.play(50, input, |_| {});
+    rink.skaters[CHEAT].holds_until = rink.now() + Duration::from_millis(450);
+    rink.play_until("nothing is on its way", input, |it| {
+        it.now() + Duration::from_millis(400) > it.skaters[CHEAT].holds_until
     });
-    deepest
+    rink.face_off(CHEAT as u64, [-1_500, GAP]);
+    assert!((-WALL_REACH..0).contains(&deepest(&mut rink, 200, input)));
 }
 
 #[test]
-#[ignore = "takes 30 s"]
-fn banked_time_carries_nobody_through() {
-    let mut rink = guarded(&[[-5_000, GAP]]);
-    rink.skaters[CHEAT].names_offers_itself = true;
-    let each = [450, 490, 700, 1_500].map(|it| burst(&mut rink, it, false));
-    assert!(each.iter().all(|it| (-WALL_REACH..0).contains(it)), "{each:?}");
-}
-
-#[test]
-#[ignore = "an open hole, which some runs miss: see docs/known-issues.md"]
-fn time_that_is_banked_in_a_takeover_carries_nobody_through() {
-    let mut rink = guarded(&[[-5_000, GAP]]);
-    rink.skaters[CHEAT].names_offers_itself = true;
-    let each = [1_085, 1_090, 1_095, 1_100].map(|it| burst(&mut rink, it, true));
-    assert!(each.iter().all(|it| *it < 0), "{each:?}");
+fn an_honest_player_who_runs_as_it_logs_in_is_not_corrected() {
+    let mut rink = guarded(&[]);
+    let runner = log_in(&mut rink, 3, [-5_000, GAP]);
+    (runner.names_offers_itself, runner.is_next_door) = (false, true);
+    let input = |id, state: &State| {
+        if id == CHEAT { towards(state, [-50_000, 0]) } else { Input::holding(Input::BRACE) }
+    };
+    rink.play_until("it is in", input, |it| it.skaters[CHEAT].saved().is_some());
+    rink.play_until("it is alone", input, |it| it.position(CHEAT)[0] < -25_000);
+    let tally = rink.skaters[CHEAT].player.tally(Time(0));
+    assert!(tally.corrections == 0 || tally.fillers > 1, "{tally:?}");
 }

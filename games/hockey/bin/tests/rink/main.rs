@@ -1,6 +1,8 @@
 //! Contact and riding on a cluster of Hockey's real servers, with two view servers.
 
 mod cheats;
+mod guards;
+mod replay;
 mod ride;
 mod rig;
 mod skater;

@@ -32,8 +32,7 @@ pub struct Rink {
 }
 
 pub fn server() -> Command {
-    // Tests and examples both lie one folder below the programs.
-    Command::new(std::env::current_exe().unwrap().with_file_name("../hockey"))
+    Command::new(crate::studio::programs().join("hockey"))
 }
 
 pub fn view_address(nth: usize) -> SocketAddr {

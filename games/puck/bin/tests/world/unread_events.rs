@@ -161,15 +161,15 @@ fn a_restore_revives_no_event_that_an_accepted_loss_has_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "older-events-restored")]
 fn a_restore_revives_no_event_that_an_adoption_has_dropped() {
-    let (events, _) = restore_after_later_events(|studio| {
+    let (events, gaps) = restore_after_later_events(|studio| {
         studio.stop();
         forget_the_cluster(studio);
         adopt(studio, &[], &[]);
         studio.serve(server)
     });
-    assert_eq!(events, [], "older-events-restored");
+    assert_eq!(events, []);
+    assert!(!gaps.is_empty() && gaps.iter().all(|it| it.follows_loss), "{gaps:?}");
 }
 
 #[test]

@@ -167,6 +167,13 @@ pub struct SurefootNear {
     pub own: *const SurefootSavedBody,
     /// The engine's.
     pub engine: *const c_void,
+    /// Whether nobody stands between two places, for a short move that does not slide, such as climbing onto
+    /// a mount. A look at `bodies` cannot tell, since a guard may have had no slot.
+    pub is_clear: unsafe extern "C" fn(
+        nearby: *const SurefootNear,
+        from_mm: *const i64,
+        to_mm: *const i64,
+    ) -> bool,
 }
 
 impl From<Body> for SurefootBody {
@@ -233,7 +240,7 @@ impl World {
         let Some(step) = self.table.contact.step_among else { return self.step(state, input) };
         let own = near.own().map(SurefootSavedBody::from);
         let own = own.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
-        let near = SurefootNear { bodies, slide, own, engine: to_read(near) };
+        let near = SurefootNear { bodies, slide, own, engine: to_read(near), is_clear };
         // SAFETY: the table's terms, the parent module's buffers, and all of `near` outlives the call.
         unsafe { step(self.world, to_write(state), to_read(&aligned(input)), &near) };
     }
@@ -285,6 +292,16 @@ unsafe extern "C" fn bodies(
         unsafe { out.add(count).write(body.into()) };
         count + 1
     })
+}
+
+unsafe extern "C" fn is_clear(
+    near: *const SurefootNear,
+    from_mm: *const i64,
+    to_mm: *const i64,
+) -> bool {
+    // SAFETY: the terms of `SurefootNear`, by which both places have three axes.
+    let ((near, from), to) = unsafe { (opened(near, from_mm), to_mm.cast::<[i64; 3]>().read()) };
+    near.is_clear(from, to)
 }
 
 unsafe extern "C" fn slide(

@@ -121,7 +121,7 @@ impl Store {
         well.next().context("no machine of the store is left to aim at")
     }
 
-    /// Does what `docs/store.md` tells an operator to, if patroni has promoted nobody.
+    /// Does what `docs/operate/store.md` tells an operator to, if patroni has promoted nobody.
     pub fn promote(&self) -> Result<()> {
         let spared = self.machines.iter().zip(&self.members).find(|(it, _)| !it.was_hit);
         spared.context("no machine of PostgreSQL has been spared")?.1.promote_unless_led()

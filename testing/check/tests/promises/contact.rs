@@ -1,0 +1,169 @@
+//! Steps among bodies whose offers no client has heard, as after a goodbye.
+
+use std::fs;
+use std::sync::Arc;
+
+use hockey::{Hockey, State};
+use surefoot_check::{Audit, Checker, MarkedSteps, Promise, check_lines};
+use surefoot_client::Event;
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{
+    Body, Era, Game, Knowledge, Loaded, Offer, OfferedBody, Offers, SessionId, Tick, Time,
+};
+use surefoot_node::admin::Player;
+use surefoot_wire::state::{Account, Downlink, Mark, Newest, Outgoing, Payload, Reply};
+use surefoot_wire::{Epoch, Key, offer};
+
+use crate::rig::{HONEST, SESSION};
+
+const STEPS: u64 = 60;
+const NOW: Time = Time(100_000_000_000);
+
+/// How the checker comes by the state in the middle of the fillers, or at their end.
+#[derive(Clone, Copy, Debug)]
+enum Shown {
+    InAReply,
+    ByARead,
+    AfterALaterOne,
+    BeforeItsErasFirst,
+    AfterItsEraEnded,
+}
+
+const WAYS: [Shown; 5] = {
+    use Shown::*;
+    [InAReply, ByARead, AfterALaterOne, BeforeItsErasFirst, AfterItsEraEnded]
+};
+
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Passes,
+    FailsAsUndecided,
+    Breaks(Promise),
+}
+
+/// A skater who has gone is pushed along by another. Gives each state, and what the leader writes.
+fn pushed(game: &Hockey, first: Tick) -> (Vec<State>, Vec<u8>) {
+    let (mut states, mut written, mut offers) =
+        (vec![game.spawn(SESSION)], Vec::new(), Offers::NONE);
+    for nth in 1..=STEPS {
+        let mut state = states[nth as usize - 1];
+        if nth % 5 == 1 {
+            let (time, position_mm) = (state.world.now(), game.position(&state));
+            let own = OfferedBody { session: SESSION, time, position_mm, body: Body::default() };
+            let mut pusher = OfferedBody { session: SessionId(1), ..own };
+            pusher.position_mm[0] += 500;
+            let offer = Offer { own, bodies: vec![pusher], fence: None };
+            offers.insert(offers.date(offer, time + 1));
+        }
+        let (filler, marks) = (game.filler(&state), state.touch.marks());
+        offers.step(game, &mut state, &filler, Knowledge::Full);
+        if state.touch.marks() != marks {
+            let used = Vec::from_iter(offers.used_for(game, &state).into_iter().flatten());
+            offer::write_marked_step(&mut written, (SESSION, first + nth), &used);
+        }
+        states.push(state);
+    }
+    (states, written)
+}
+
+fn judge(shown: Shown, is_told: bool, off_by_mm: i32) -> Outcome {
+    let (game, folder) = (Loaded::<Hockey>::new(0), tempfile::tempdir().unwrap());
+    let first = Era(matches!(shown, Shown::BeforeItsErasFirst).into()).first_tick();
+    let (mut states, written) = pushed(&game, first);
+    let late = STEPS - 5;
+    assert_ne!(states[late as usize].position, states[STEPS as usize].position);
+    states[late as usize].position[1] += off_by_mm;
+    // A leader that was killed as it wrote has left half a step.
+    fs::write(folder.path().join("killed"), &written[..10]).unwrap();
+    if is_told {
+        fs::write(folder.path().join("worker"), written).unwrap();
+    }
+
+    let mut audit = Audit::recording(&game);
+    audit.read_marked_steps(Arc::new(MarkedSteps::new(folder.path().into())));
+    audit.accept_loss(Time(0));
+    let mut checker = Checker::new(&mut audit, SESSION, HONEST);
+    checker.client_started(&mut audit, Time(0), 0);
+    let mut hear = |first: Tick, nth: u64| {
+        let account = Account { tick: first + nth, fillers: nth, ..Account::default() };
+        let marks = Vec::from_iter(
+            (nth > 0).then(|| Mark::Fillers { first: first + 1, last: first + nth }),
+        );
+        let (key, state, mut packet) = (Key([1; 16]), bytes_of(&states[nth as usize]), Vec::new());
+        Outgoing { account, marks: &marks, state, payload: Payload::Whole }
+            .write(Downlink { key: &key, epoch: Epoch(1), number: 0 }, &mut packet);
+        let reply = Reply::open(&mut packet, &key, &Newest::default()).unwrap();
+        let server = ([127, 0, 0, 1], 1).into();
+        checker.client_event(&mut audit, NOW, 0, server, &Event::Heard(&reply, None));
+    };
+    hear(Tick(0), 0);
+    match shown {
+        Shown::InAReply => hear(first, late),
+        Shown::AfterALaterOne | Shown::BeforeItsErasFirst => {
+            hear(first, STEPS);
+            hear(first, late);
+        }
+        Shown::AfterItsEraEnded => {
+            hear(Era(1).first_tick(), 0);
+            hear(first, late);
+        }
+        Shown::ByARead => {
+            checker.read_back(&mut audit, NOW, NOW, Some(&player(late, &states[late as usize])))
+        }
+    }
+    checker.finish(&mut audit);
+    let findings = audit.findings().clone();
+    assert_eq!(check_lines::<Hockey>(&audit.take_record()).unwrap(), findings);
+    match findings.violations.first() {
+        Some(violation) => Outcome::Breaks(violation.promise),
+        None if findings.honest_states_undecided > 0 => Outcome::FailsAsUndecided,
+        None => Outcome::Passes,
+    }
+}
+
+fn player(fillers: u64, state: &State) -> Player {
+    Player {
+        session: SESSION,
+        tick: Tick(fillers),
+        fillers,
+        state: bytes_of(state).into(),
+        online: false,
+        quarantined: false,
+        barred_before_unix_ms: 0,
+        oldest_token_unix_ms: 0,
+        strikes: 0,
+        earlier_version: None,
+        commands: None,
+    }
+}
+
+#[test]
+fn fillers_among_bodies_are_replayed_by_what_their_leader_wrote() {
+    for shown in WAYS {
+        assert_eq!(judge(shown, true, 0), Outcome::Passes, "{shown:?}");
+    }
+}
+
+#[test]
+fn a_state_that_is_a_millimetre_off_breaks_a_promise() {
+    use Promise::*;
+    for (shown, promise) in WAYS.into_iter().zip([S5, S5, S4, S1, S1]) {
+        assert_eq!(judge(shown, true, 1), Outcome::Breaks(promise), "{shown:?}");
+    }
+}
+
+#[test]
+fn a_state_whose_offers_nobody_tells_fails_the_run() {
+    for shown in WAYS {
+        assert_eq!(judge(shown, false, 1), Outcome::FailsAsUndecided, "{shown:?}");
+    }
+}
+
+#[test]
+fn the_limits_of_motion_judge_it_all_the_same() {
+    for shown in
+        [Shown::InAReply, Shown::ByARead, Shown::BeforeItsErasFirst, Shown::AfterItsEraEnded]
+    {
+        assert_eq!(judge(shown, false, 50_000), Outcome::Breaks(Promise::S5), "{shown:?}");
+    }
+}
