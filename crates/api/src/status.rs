@@ -169,7 +169,7 @@ pub fn condition_name(condition: Condition) -> String {
     serde_json::json!(condition).as_str().unwrap_or_default().into()
 }
 
-/// Shards that were taken over from a server that was not fit to keep them.
+/// Shards that were taken over from a server that was lost. Those that a server hands over are not listed.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failover {
     /// When the first was claimed.

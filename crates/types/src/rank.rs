@@ -56,6 +56,7 @@ impl Load {
             punctuality: _,
             lacks_room: _,
             takeover_pause_ms: _,
+            lost_leaders: _,
             // These are no troubles.
             is_drained: _,
             is_saving: _,

@@ -73,6 +73,9 @@ pub struct Load {
     /// The longest that players went without a leader, of the shards that it has just taken over.
     #[serde(skip)]
     pub takeover_pause_ms: u32,
+    /// The lost leaders of those shards. A leader that handed over, for any cause, is not among them.
+    #[serde(skip)]
+    pub lost_leaders: ServerFilter,
     /// How it finds the player store.
     pub store: StoreHealth,
     /// The offline players that it has yet to write to the store. While it drains, the online too.
@@ -114,6 +117,23 @@ pub struct Load {
     /// Whether it has no room, or its players take much of its time.
     #[serde(skip)]
     pub is_in_use: bool,
+}
+
+/// A few servers, as one bit for each ID modulo 64. So it misses none, and in a larger fleet holds others too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ServerFilter(pub u64);
+
+impl ServerFilter {
+    /// Whether `server` is in it.
+    pub fn holds(self, server: ServerId) -> bool {
+        self.0 & Self::from_iter([server]).0 != 0
+    }
+}
+
+impl FromIterator<ServerId> for ServerFilter {
+    fn from_iter<I: IntoIterator<Item = ServerId>>(servers: I) -> Self {
+        ServerFilter(servers.into_iter().fold(0, |bits, it| bits | 1 << (it.0 % 64)))
+    }
 }
 
 impl Load {

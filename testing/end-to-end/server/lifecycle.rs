@@ -39,7 +39,7 @@ fn states(players: &[api::Player]) -> Vec<(SessionId, &[u8])> {
     players.iter().map(|player| (player.session, &*player.state)).collect()
 }
 
-/// A server takes 1.3 s to decide whether a move was a failover.
+/// A server takes about a second to decide whether a move was a failover.
 fn assert_no_failover_is_reported_later(rig: &Rig, server: usize) {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert!(rig.admin(server).status().unwrap().failovers.is_empty());

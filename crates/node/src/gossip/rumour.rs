@@ -13,10 +13,10 @@ use crate::events::EventBacklog;
 use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
 use crate::punctuality::{LateCause, LateShare, Punctuality};
-use crate::status::{Condition, Load, StoreHealth};
+use crate::status::{Condition, Load, ServerFilter, StoreHealth};
 
 /// Without the lists of its trouble.
-const MAX_TOLD_BYTES: usize = 137;
+const MAX_TOLD_BYTES: usize = 147;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 /// Its lateness is news once that has changed by about half, and by so many steps.
@@ -255,6 +255,7 @@ fn write_load(mut load: Load, out: &mut Vec<u8>) {
     out.put_varint(load.punctuality.late_parts);
     out.put_u8(load.punctuality.cause.map_or(0, |cause| 1 + cause as u8));
     out.put_varint(load.takeover_pause_ms);
+    out.put_varint(load.lost_leaders.0);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
@@ -284,6 +285,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         followers: reader.u8()?,
         punctuality: read_punctuality(reader)?,
         takeover_pause_ms: reader.varint()?,
+        lost_leaders: ServerFilter(reader.varint()?),
         ..load
     })
 }

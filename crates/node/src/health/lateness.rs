@@ -6,14 +6,16 @@
 //! Nothing that a client sends can therefore make an input seem late.
 //! See journal/decisions/seeing-lateness.md.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use enum_map::EnumMap;
 use surefoot_game::{TICK, Time};
 
 use crate::counters::{Count, Counters, Dropped};
+use crate::map::ServerId;
 use crate::punctuality::{LateCause, Punctuality};
+use crate::status::ServerFilter;
 
 /// Promise T1.
 const DEADLINE: Duration = Duration::from_millis(20);
@@ -152,6 +154,8 @@ pub(crate) struct Lateness {
     taken: Tally,
     /// The longest recent pause of a shard that this worker took over, and when that ended.
     takeover: (Duration, Time),
+    /// When this worker last took a shard over from each server that was lost.
+    failovers: BTreeMap<ServerId, Time>,
 }
 
 impl Lateness {
@@ -170,8 +174,15 @@ impl Lateness {
 
     /// This worker now leads a shard whose players have had no leader for `pause`. Their inputs of that
     /// time are not counted, since they say nothing of this worker.
-    pub fn note_takeover(&mut self, now: Time, pause: Duration) {
+    pub fn note_takeover(&mut self, now: Time, pause: Duration, lost_leader: Option<ServerId>) {
         self.takeover = (pause.max(self.takeover_pause(now)), now);
+        self.failovers.extend(lost_leader.map(|it| (it, now)));
+    }
+
+    /// The lost leaders of the last seconds.
+    pub fn lost_leaders(&self, now: Time) -> ServerFilter {
+        let recent = self.failovers.iter().filter(|(_, at)| now - **at < PERIOD * PERIODS as u32);
+        recent.map(|(server, _)| *server).collect()
     }
 
     /// The longest such pause of the last seconds.

@@ -325,6 +325,7 @@ fn publish_lateness<G: Game>(cx: &mut Context<G>, sessions: u32, link_delay: Dur
     };
     vitals.load.punctuality = vitals.lateness.end_interval(now, circumstances, &mut cx.io.counters);
     vitals.load.takeover_pause_ms = vitals.lateness.takeover_pause(now).as_millis() as u32;
+    vitals.load.lost_leaders = vitals.lateness.lost_leaders(now);
 }
 
 #[cfg(test)]

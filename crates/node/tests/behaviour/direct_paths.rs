@@ -1,6 +1,6 @@
 //! Servers that know that their AF_XDP or memif is down.
 
-use surefoot_node::status::Condition;
+use surefoot_node::status::{Condition, ServerFilter};
 
 use crate::carrying::{cut_from_players, warmed_up};
 use crate::cluster::Cluster;
@@ -28,6 +28,18 @@ fn shards_go_to_the_only_server_that_hears_players_and_the_others_are_fit_soon_a
     set_paths(&mut cluster, &deaf, true);
     (0..2 * SECOND).for_each(|_| cluster.run(1));
     assert_eq!(deaf.map(|it| load(&cluster, it).condition), [Condition::Fit; 2]);
+}
+
+#[test]
+fn a_leader_that_is_unfit_and_hands_over_is_not_called_lost() {
+    let mut cluster = warmed_up();
+    let leader = cluster.leader();
+    set_paths(&mut cluster, &[leader], false);
+    longest_pause(&mut cluster, 3 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_ne!(cluster.leader(), leader);
+    let heir = load(&cluster, cluster.leader());
+    assert!(heir.takeover_pause_ms > 0, "it no longer tells of the takeover");
+    assert_eq!(heir.lost_leaders, ServerFilter::default());
 }
 
 #[test]

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Tick, Time};
+use surefoot_node::map::ServerId;
 use surefoot_node::punctuality::LateCause;
 use surefoot_node::settings::{Saved, Settings};
+use surefoot_node::status::ServerFilter;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
@@ -216,4 +218,5 @@ fn an_heir_tells_for_how_long_its_players_had_no_leader() {
     let told = Duration::from_millis(heir.takeover_pause_ms.into());
     assert!(told.abs_diff(felt) < felt / 5, "it says {told:?}, and a player felt {felt:?}");
     assert_eq!(heir.punctuality.breach(), None);
+    assert_eq!(heir.lost_leaders, ServerFilter::from_iter([ServerId(watched.leader as u16)]));
 }

@@ -1,7 +1,7 @@
 //! Piecing failovers together from changes to the shard map, for the status and the log.
 //!
-//! The map does not say why a shard moved, so we ask how its old leader is. One that is back
-//! within about a second is missed here; `surefoot_failovers_total` counts those too.
+//! The map does not say why a shard moved, so that is taken from its heir's gossip. A failover whose
+//! heir is lost too, before it has told anybody, is missed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,14 +16,12 @@ use tokio::sync::mpsc::unbounded_channel;
 use super::failovers::Move;
 use crate::hub::Hub;
 
-/// Gossip takes this long to agree that a silent worker is down, and longer on a busy machine.
-const JUDGE_AFTER: Duration = Duration::from_millis(1_300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// So many rounds of a dead worker's gossip may still have been on their way.
+/// So many rounds of a worker's gossip may have been on their way when it took a shard over.
 const ROUNDS_UNDER_WAY: u64 = 6;
 
-/// A worker's condition, and the round of its gossip that told of it.
-type News = (Condition, u64);
+/// What a worker says of itself, and the round of its gossip that told of it.
+type News = (Load, u64);
 
 /// Enough of the map as it was to tell what a change means.
 #[derive(Default)]
@@ -68,24 +66,21 @@ pub async fn track(hub: Arc<Hub>) {
     }
 }
 
-/// What is known at once may be older than the move: a server that has just started, and handed a
-/// shard over for balance, still seems unfit. So the first look only excuses the servers that are
-/// draining, which may be gone by the second.
 async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
     let before = look(&hub).await;
-    moves.retain(|moved| news(&before, moved.from).0 != Condition::Draining);
-    tokio::time::sleep(JUDGE_AFTER).await;
     while !moves.is_empty() {
+        tokio::time::sleep(LOOK_EVERY).await;
         let servers = look(&hub).await;
-        let verdict = |moved: &Move| failed(news(&before, moved.from), news(&servers, moved.from));
-        for moved in moves.extract_if(.., |moved| verdict(moved).is_some()) {
-            if verdict(&moved) == Some(true) {
-                let pause = load_of(&servers, moved.to).map_or(0, |(it, _)| it.takeover_pause_ms);
+        let is_told =
+            |moved: &mut Move| is_final(news(&before, moved.to), news(&servers, moved.to));
+        for moved in moves.extract_if(.., is_told) {
+            let (heir, _) = news(&servers, moved.to);
+            if heir.lost_leaders.holds(moved.from.worker.server) {
                 let took_ms = (moved.done_at - moved.claimed_at).as_millis() as u64;
-                hub.failovers.add(moved, took_ms.max(pause.into()), first_date(&hub).await);
+                let paused_ms = took_ms.max(heir.takeover_pause_ms.into());
+                hub.failovers.add(moved, paused_ms, first_date(&hub).await);
             }
         }
-        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
 
@@ -107,29 +102,16 @@ async fn look(hub: &Hub) -> Arc<[ServerStatus]> {
     }
 }
 
-/// Whether an old leader had failed. That it seems fit means nothing until it is heard of again.
-fn failed((_, before): News, (condition, round): News) -> Option<bool> {
-    match condition {
-        Condition::Fit => (round > before + ROUNDS_UNDER_WAY).then_some(false),
-        other => Some(other != Condition::Draining),
-    }
+/// Whether an heir has spoken since its takeover, or is not going to.
+fn is_final((_, before): News, (load, round): News) -> bool {
+    round > before + ROUNDS_UNDER_WAY || load.condition == Condition::Down
 }
 
-fn news(servers: &[ServerStatus], leader: Peer) -> News {
-    // A process that has left was drained, though its last report is gone.
-    let has_left = |ServerStatus { member, .. }: &ServerStatus| {
-        member.departures.has_left
-            && (member.id, member.incarnation.0) == (leader.worker.server, leader.incarnation.0 + 1)
-    };
-    let gone = if servers.iter().any(has_left) { Condition::Draining } else { Condition::Down };
-    load_of(servers, leader).map_or((gone, 0), |(load, round)| (load.condition, round))
-}
-
-fn load_of(servers: &[ServerStatus], leader: Peer) -> Option<(&Load, u64)> {
-    let index = usize::from(leader.worker.index);
-    let server = servers.iter().find(|it| it.member.id == leader.worker.server);
-    let server = server.filter(|it| it.member.incarnation == leader.incarnation);
-    server.and_then(|it| Some((it.loads.get(index)?, *it.rounds.get(index)?)))
+fn news(servers: &[ServerStatus], peer: Peer) -> News {
+    let index = usize::from(peer.worker.index);
+    let server = servers.iter().find(|it| it.member.id == peer.worker.server);
+    let server = server.filter(|it| it.member.incarnation == peer.incarnation);
+    server.and_then(|it| Some((*it.loads.get(index)?, *it.rounds.get(index)?))).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -137,10 +119,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_leader_that_gossip_is_slow_to_give_up_is_not_taken_for_one_that_handed_over() {
-        let before = (Condition::Fit, 50);
-        assert_eq!(failed(before, (Condition::Fit, 52)), None);
-        assert_eq!(failed(before, (Condition::Down, 52)), Some(true));
-        assert_eq!(failed(before, (Condition::Fit, 63)), Some(false));
+    fn a_move_is_not_judged_by_gossip_that_may_be_older() {
+        let fit = Load { condition: Condition::Fit, ..Load::default() };
+        assert!(!is_final((fit, 50), (fit, 52)));
+        assert!(is_final((fit, 50), (fit, 63)));
+        assert!(is_final((fit, 50), (Load::default(), 52)));
     }
 }
