@@ -232,6 +232,17 @@ fn a_write_from_before_a_break_is_dropped() {
 }
 
 #[test]
+fn nobody_waits_for_a_write_from_before_a_break() {
+    let mut etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    let breaks = kv.breaks();
+    etcd.restart(0);
+    wait_until("it is back", || kv.breaks() > breaks);
+    let failure = kv.settle_before_break(breaks, &write("late", 0, "value")).unwrap_err();
+    assert_eq!(failure.root_cause().to_string(), "it has restarted meanwhile");
+}
+
+#[test]
 fn an_etcd_that_refuses_writes_is_not_reachable_though_nobody_writes() {
     let etcd =
         EtcdCluster::start_with(1, tempfile::tempdir().unwrap(), false, &["--max-txn-ops=1"]);
