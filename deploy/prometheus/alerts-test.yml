@@ -127,6 +127,15 @@ tests:
       - expr: count(ALERTS{alertname="SurefootStoreAway", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 1 }]
+  - name: SurefootStoreAway fires though its health keeps changing
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{instance="a",health="unavailable"}', values: 1 0 1 0 1 0 1 0 1 }
+      - { series: 'surefoot_store_health{instance="a",health="unlisted"}', values: 0 1 0 1 0 1 0 1 0 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreAway", alertstate="firing"}) or vector(0)
+        eval_time: 2m
+        exp_samples: [{ value: 1 }]
   - name: SurefootStoreAway is quiet
     interval: 15s
     input_series:
@@ -144,6 +153,15 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootStoreRefused", alertstate="firing"}) or vector(0)
         eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootStoreRefused fires though its health keeps changing
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{instance="a",health="behind"}', values: 1 0 1 0 1 0 1 0 1 }
+      - { series: 'surefoot_store_health{instance="a",health="empty"}', values: 0 1 0 1 0 1 0 1 0 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreRefused", alertstate="firing"}) or vector(0)
+        eval_time: 2m
         exp_samples: [{ value: 1 }]
   - name: SurefootStoreRefused is quiet
     interval: 15s
@@ -179,6 +197,15 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootWorkerUnfit", alertstate="firing"}) or vector(0)
         eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootWorkerUnfit fires though its condition keeps changing
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_worker_condition{instance="a",condition="ejected"}', values: 1 0 1 0 1 0 1 0 1 }
+      - { series: 'surefoot_worker_condition{instance="a",condition="slow_disk"}', values: 0 1 0 1 0 1 0 1 0 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootWorkerUnfit", alertstate="firing"}) or vector(0)
+        eval_time: 2m
         exp_samples: [{ value: 1 }]
   - name: SurefootWorkerUnfit is quiet
     interval: 15s
@@ -312,6 +339,21 @@ tests:
       - expr: count(ALERTS{alertname="SurefootSlowReplies", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 1 }]
+  - name: SurefootSlowReplies fires though its cause keeps changing, and names the latest
+    interval: 1m
+    input_series:
+      - { series: 'surefoot_due_inputs_total{instance="a"}', values: 0+1000x12 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="stalled"}', values: 0+90x3 270x2 360+90x2 540x2 }
+      - { series: 'surefoot_late_inputs_total{instance="a",cause="link"}', values: 0x3 90+90x2 270x2 360+90x2 }
+    alert_rule_test:
+      - alertname: SurefootSlowReplies
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations:
+              summary: A server answers over 1% of its inputs late.
+              description: "The leading cause: link."
+              runbook: docs/recover/runbook.md#surefootslowreplies
   - name: SurefootSlowReplies is quiet
     interval: 15s
     input_series:

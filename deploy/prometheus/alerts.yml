@@ -2,6 +2,8 @@
 #
 # Every server reports on all the shards, and one that is cut off sees trouble that is only its
 # own. So the alerts on shards go by the median.
+#
+# An alert keeps no label that can change while its trouble lasts, since its wait would begin again.
 groups:
   - name: surefoot
     rules:
@@ -71,7 +73,7 @@ groups:
           runbook: docs/recover/runbook.md#surefootmajorityatrisk
 
       - alert: SurefootStoreAway
-        expr: surefoot_store_health{health=~"unavailable|unlisted|not_saving"} == 1
+        expr: max without (health) (surefoot_store_health{health=~"unavailable|unlisted|not_saving"}) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -80,7 +82,7 @@ groups:
           runbook: docs/recover/runbook.md#surefootstoreaway
 
       - alert: SurefootStoreRefused
-        expr: surefoot_store_health{health=~"behind|superseded|empty|foreign"} == 1
+        expr: max without (health) (surefoot_store_health{health=~"behind|superseded|empty|foreign"}) == 1
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -98,11 +100,13 @@ groups:
           runbook: docs/recover/runbook.md#surefootfactsindoubt
 
       - alert: SurefootWorkerUnfit
-        expr: surefoot_worker_condition{condition!~"fit|draining"} == 1
+        expr: max without (condition) (surefoot_worker_condition{condition!~"fit|draining"}) == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: A worker has given its shards away.
+          description: >-
+            {{ with printf `surefoot_worker_condition{instance=%q, condition!~"fit|draining"} == 1` $labels.instance | query }}Its condition: {{ . | first | label "condition" }}.{{ end }}
           runbook: docs/recover/runbook.md#surefootworkerunfit
 
       - alert: SurefootDataSetAside
@@ -153,14 +157,13 @@ groups:
           runbook: docs/recover/runbook.md#surefootworkeroverloaded
 
       - alert: SurefootSlowReplies
-        expr: >-
-          topk by (instance) (1, sum by (instance, cause) (rate(surefoot_late_inputs_total[2m])))
-          and on (instance) sum by (instance) (rate(surefoot_late_inputs_total[2m])) > 0.01 * sum by (instance) (rate(surefoot_due_inputs_total[2m]))
+        expr: sum by (instance) (rate(surefoot_late_inputs_total[2m])) > 0.01 * sum by (instance) (rate(surefoot_due_inputs_total[2m]))
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: A server answers over 1% of its inputs late.
-          description: The label `cause` says why most of them are.
+          description: >-
+            {{ with printf `topk(1, sum by (cause) (rate(surefoot_late_inputs_total{instance=%q}[2m])))` $labels.instance | query }}The leading cause: {{ . | first | label "cause" }}.{{ end }}
           runbook: docs/recover/runbook.md#surefootslowreplies
 
       - alert: SurefootRepeatedFailovers
