@@ -148,6 +148,11 @@ fn the_disks_and_embedded_stores_of_5205a21d_open() {
 }
 
 #[test]
+fn the_disks_and_embedded_stores_of_04a29ea8_open() {
+    disks_and_embedded_stores_open("04a29ea8");
+}
+
+#[test]
 fn the_etcd_and_postgres_of_9de5545_open() {
     etcd_and_postgres_open("9de5545");
 }
@@ -168,6 +173,11 @@ fn the_etcd_and_postgres_of_5205a21d_open() {
 }
 
 #[test]
+fn the_etcd_and_postgres_of_04a29ea8_open() {
+    etcd_and_postgres_open("04a29ea8");
+}
+
+#[test]
 fn a_backup_of_9de5545_restores() {
     backup_restores("9de5545");
 }
@@ -185,4 +195,9 @@ fn a_backup_of_9f52cbd2_restores() {
 #[test]
 fn a_backup_of_5205a21d_restores() {
     backup_restores("5205a21d");
+}
+
+#[test]
+fn a_backup_of_04a29ea8_restores() {
+    backup_restores("04a29ea8");
 }

@@ -186,6 +186,11 @@ fn the_disks_and_embedded_stores_of_5205a21d_open() {
 }
 
 #[test]
+fn the_disks_and_embedded_stores_of_04a29ea8_open() {
+    disks_and_embedded_stores_open("04a29ea8");
+}
+
+#[test]
 fn the_etcd_and_postgres_of_9f52cbd2_open() {
     etcd_and_postgres_open("9f52cbd2");
 }
@@ -196,6 +201,11 @@ fn the_etcd_and_postgres_of_5205a21d_open() {
 }
 
 #[test]
+fn the_etcd_and_postgres_of_04a29ea8_open() {
+    etcd_and_postgres_open("04a29ea8");
+}
+
+#[test]
 fn a_backup_of_9f52cbd2_restores_with_its_facts() {
     backup_restores_with_its_facts("9f52cbd2");
 }
@@ -203,6 +213,11 @@ fn a_backup_of_9f52cbd2_restores_with_its_facts() {
 #[test]
 fn a_backup_of_5205a21d_restores_with_its_facts() {
     backup_restores_with_its_facts("5205a21d");
+}
+
+#[test]
+fn a_backup_of_04a29ea8_restores_with_its_facts() {
+    backup_restores_with_its_facts("04a29ea8");
 }
 
 #[test]
