@@ -2,6 +2,7 @@
 
 mod book;
 mod cost;
+mod earlier;
 mod failover;
 mod package;
 mod planted_bugs;
@@ -46,6 +47,8 @@ enum Task {
     },
     /// Only installs what the tests need, so that `cargo nextest run` works.
     Install,
+    /// Builds the earlier releases that the tests of upgrades run, in target/earlier.
+    EarlierReleases,
     /// Plants known bugs in a scratch copy, and shows which seed of the simulator finds each.
     PlantedBugs(planted_bugs::Args),
     /// Runs a suite of full-size trials on real processes, and prints one line for each.
@@ -81,7 +84,8 @@ fn main() -> Result<ExitCode> {
         Task::Book => book::build(&shell),
         Task::Cost(args) => cost::run(&shell, &args),
         Task::Pgo { flags } => pgo(&shell, &flags),
-        Task::Install => tools::install(&shell),
+        Task::Install => tools::install(&shell).and_then(|()| earlier::build(&shell)),
+        Task::EarlierReleases => earlier::build(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
         Task::Promises(args) => promises::run(&shell, &args),

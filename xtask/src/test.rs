@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
 use crate::steps::{Step, Steps, print_remarks};
-use crate::{sdk, tools, web};
+use crate::{earlier, sdk, tools, web};
 
 /// Every build of the workspace selects this, so that all have the same features and share their work.
 const WORKSPACE: &str = "--workspace --features xtask/scripts";
@@ -29,7 +29,8 @@ const DOC_TESTS: (&str, &str) = ("examples in the API docs", "cargo test $WORKSP
 
 /// Steps that need only Rust and a C compiler, the longest first. Cargo locks a target directory,
 /// so those that would wait for each other have their own in `$SDK`.
-const BUILDS: [(&str, &str); 4] = [
+const BUILDS: [(&str, &str); 5] = [
+    ("earlier releases", "$XTASK earlier-releases"),
     ("release server", "cargo build --release --package skyreach-bin --bin surefoot"),
     (
         "clippy and API docs",
@@ -62,7 +63,12 @@ const CHECKS: [(&str, &str); 3] = [
 ];
 
 /// Tests that fail for want of a privilege: nextest's filter, what they need, and a test for it.
-const PRIVILEGED: [(&str, &str, &str); 6] = [
+const PRIVILEGED: [(&str, &str, &str); 7] = [
+    (
+        "binary_id(surefoot-host::tally) & test(/^upgrades::/)",
+        "git's history",
+        earlier::IS_IN_HISTORY,
+    ),
     (
         "binary_id(xtask::promises)",
         "root and Go 1.23",

@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 use surefoot_http::Limits;
 use surefoot_service::tls::{self, Authorities};
 use surefoot_types::map::ServerId;
+use surefoot_types::settings::PEER_PROTOCOL;
 
 /// The header that has the cluster's ID.
 pub const CLUSTER: HeaderName = HeaderName::from_static("surefoot-cluster");
@@ -62,10 +63,11 @@ impl Origin {
         ])
     }
 
-    /// So does any but this server.
+    /// So does any but this server, and one that speaks another protocol to its peers.
     pub fn headers_for(self, server: ServerId) -> HeaderMap {
         let mut headers = self.headers();
-        headers.insert(SERVER, server.0.into());
+        let name = format!("{}; protocol={PEER_PROTOCOL}", server.0);
+        headers.insert(SERVER, name.try_into().expect("it is plain text"));
         headers
     }
 }

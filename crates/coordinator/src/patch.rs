@@ -168,12 +168,8 @@ impl Coordinator {
         }
     }
 
-    /// Notes that `admit_build` has let this release of Surefoot save into an open world.
-    pub fn note_admission_while_open(&self) -> Result<()> {
-        self.kv.settle(&write(ADMITTED.key("open"), 0, &true)).map(drop)
-    }
-
-    /// Whether that has been noted. No earlier release is then a way back, although no patch has replaced it.
+    /// Whether `admit_build` has let a release before 0.8 save into an open world. Those noted it, since
+    /// their disks did not tell.
     pub fn has_admitted_while_open(&self) -> bool {
         self.kv.get(&ADMITTED.key("open")).is_some()
     }

@@ -14,6 +14,11 @@ pub enum Error {
     /// The directory holds someone else's data. It has not been touched.
     #[error("{dir} belongs to \"{found}\", not to \"{expected}\": use another directory")]
     Foreign { dir: PathBuf, found: String, expected: String },
+    /// The directory was written by a release that this one cannot read. It has not been touched.
+    #[error(
+        "{dir} holds \"{found}\", which this build cannot read: start the release that wrote it"
+    )]
+    OtherFormat { dir: PathBuf, found: String },
     /// The disk is full or broken, or access was denied.
     #[error("the disk at {dir} failed: {reason}")]
     Disk { dir: PathBuf, reason: String },

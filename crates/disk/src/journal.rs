@@ -12,7 +12,7 @@ use surefoot_types::disk::{Batch, BatchNumber, Event, Op};
 use surefoot_wire::ShardId;
 
 use crate::backlog::Backlog;
-use crate::directory::{Directory, HEAD};
+use crate::directory::{Directory, Format, HEAD};
 use crate::error::Fault;
 use crate::head::Head;
 use crate::segment::{FrameNumber, FrameWriter};
@@ -81,6 +81,8 @@ pub(crate) struct Journal {
     /// The last live segment. A new directory has none.
     file: Option<File>,
     writer: FrameWriter,
+    /// The directory's owner, for as long as its identity names the earlier format.
+    pub identity_to_renew: Option<String>,
 }
 
 impl Journal {
@@ -91,7 +93,8 @@ impl Journal {
         let last = layout.live.back().map(|segment| directory.segment_path(segment.first));
         let file = last.as_deref().map(open_segment).transpose()?;
         head.write(&head_file)?;
-        Ok(Self { head, head_file, layout, file, writer: FrameWriter::new(WRITE_BLOCKS) })
+        let writer = FrameWriter::new(WRITE_BLOCKS);
+        Ok(Self { head, head_file, layout, file, writer, identity_to_renew: None })
     }
 
     /// Runs until the disk closes or fails.
@@ -149,6 +152,10 @@ impl Journal {
     }
 
     fn write_frame(&mut self, shared: &Shared, batches: &[Batch]) -> io::Result<()> {
+        if let Some(it) = self.identity_to_renew.take_if(|_| (shared.options.allows_new_formats)())
+        {
+            shared.when_there_is_room(|| shared.directory.write_identity(&it, Format::Present))?;
+        }
         let started = Instant::now();
         let number = self.head.synced.next();
         let file = match self.file.take() {

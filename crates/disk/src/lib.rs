@@ -10,6 +10,7 @@ mod recovery;
 pub mod segment;
 mod shared;
 
+pub use directory::FORMAT;
 pub use disk::{Counters, Disk, Options};
 pub use error::Error;
-pub use recovery::read;
+pub use recovery::{check_identity, read};

@@ -8,7 +8,7 @@ use std::path::Path;
 use surefoot_types::disk::{Op, Recovered};
 use surefoot_wire::ShardId;
 
-use crate::directory::{Directory, HEAD, identity_line, segment_name};
+use crate::directory::{Directory, Format, HEAD, IDENTITY, identity_line, segment_name};
 use crate::error::{Error, Fault, contain, damage};
 use crate::head::Head;
 use crate::journal::{Journal, Layout};
@@ -20,27 +20,47 @@ pub(crate) struct Loaded {
     pub shards: Vec<Recovered>,
 }
 
-/// Loads the directory. If it is damaged, its files are set aside and it starts empty.
-pub(crate) fn open(directory: &Directory, identity: &str) -> Result<Loaded, Error> {
-    let owner = directory.read_identity();
-    let expected = identity_line(identity);
-    let loaded = match owner {
-        Ok(found) if found != expected => {
-            return Err(Error::Foreign { dir: directory.path().into(), found, expected });
-        }
+/// Loads the directory, and says its format. If it is damaged, its files are set aside and it starts
+/// empty. One that starts empty gets the format `fresh`.
+pub(crate) fn open(
+    directory: &Directory,
+    identity: &str,
+    fresh: Format,
+) -> Result<(Loaded, Format), Error> {
+    let format = match directory.read_identity() {
+        Ok(line) => Ok(format_if_ours(directory.path(), line, identity)?),
         Err(Fault::Io(error)) => return Err(directory.error(error)),
-        _ if directory.is_unused().map_err(|error| directory.error(error))? => {
-            create(directory, identity)
-        }
-        owner => owner.and_then(|_| contain(|| load(directory))),
+        Err(damage) => Err(damage),
+    };
+    let loaded = match directory.is_unused().map_err(|error| directory.error(error))? {
+        true => create(directory, identity, fresh),
+        false => format.and_then(|format| Ok((contain(|| load(directory))?, format))),
     };
     let loaded = loaded.or_else(|fault| {
         let Fault::Damage(damage) = fault else { return Err(fault) };
         let kept_in = directory.set_aside()?;
         tracing::error!(%damage, kept_in = %kept_in.display(), "the disk is damaged; starting empty");
-        create(directory, identity)
+        create(directory, identity, fresh)
     });
     loaded.map_err(|fault| directory.error(fault))
+}
+
+fn format_if_ours(dir: &Path, found: String, identity: &str) -> Result<Format, Error> {
+    match Format::split(&found) {
+        Some((owner, format)) if owner == identity => Ok(format),
+        Some(_) => Err(Error::Foreign { dir: dir.into(), found, expected: identity.into() }),
+        None => Err(Error::OtherFormat { dir: dir.into(), found }),
+    }
+}
+
+/// Whether [`Disk::open`](crate::Disk::open) would take `dir` under this `identity`. Another process may
+/// have it open.
+///
+/// # Errors
+/// If it is someone else's, or of another format.
+pub fn check_identity(dir: &Path, identity: &str) -> Result<(), Error> {
+    let line = std::fs::read(dir.join(IDENTITY)).ok().and_then(|it| identity_line(&it).ok());
+    line.map_or(Ok(()), |line| format_if_ours(dir, line, identity).map(drop))
 }
 
 /// The identity that a directory was created under, and the shards that it holds. It changes no file.
@@ -51,7 +71,7 @@ pub fn read(dir: &Path) -> Result<(String, Vec<Recovered>), Error> {
     let directory = Directory::lock(dir)?;
     let read = contain(|| {
         let line = directory.read_identity()?;
-        let Some(identity) = line.strip_suffix(&identity_line("")) else {
+        let Some((identity, _)) = Format::split(&line) else {
             return damage(format!("\"{line}\" is not of this build's format"));
         };
         let (.., shards) = read_journal(&directory)?;
@@ -60,11 +80,15 @@ pub fn read(dir: &Path) -> Result<(String, Vec<Recovered>), Error> {
     read.map_err(|fault| directory.error(fault))
 }
 
-fn create(directory: &Directory, identity: &str) -> Result<Loaded, Fault> {
+fn create(
+    directory: &Directory,
+    identity: &str,
+    format: Format,
+) -> Result<(Loaded, Format), Fault> {
     let stamp = Stamp(rand::random());
-    directory.write_identity(identity)?;
+    directory.write_identity(identity, format)?;
     directory.create(HEAD, &Head::new(stamp).encode())?;
-    load(directory)
+    Ok((load(directory)?, format))
 }
 
 /// The head, with the last frame that is whole, and what the journal holds up to there.

@@ -216,7 +216,8 @@ impl<H: Host> Service<H> {
         let answers = join_all(asked).await;
         let noted = answers.iter().flatten().filter_map(|it| it.noted).max().unwrap_or_default();
         // A disk with no note may have been emptied, unless there has never been a fact to note.
-        let knows = |it: &Holds| it.noted.is_some() || noted.max(tip) == Tip::default();
+        let is_blank = self.look(|it| it.has_only_fences() && noted.max(tip) <= it.tip());
+        let knows = |it: &Holds| it.noted.is_some() || is_blank;
         let unknown = answers.iter().filter(|it| !it.as_ref().is_some_and(knows)).count();
         Ok((noted, unknown < HOLDERS))
     }

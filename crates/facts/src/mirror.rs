@@ -92,6 +92,13 @@ impl Mirror {
         }
     }
 
+    /// Whether no fact has ever been put, and no term begun. A patch leaves its fence all the same.
+    pub(crate) fn has_only_fences(&self) -> bool {
+        let fences = self.by_name.keys().take_while(|it| it.starts_with(FENCE)).count();
+        // Each record takes a position, so the head would tell of any that has been purged.
+        fences == self.by_name.len() && self.head.position == fences as u64
+    }
+
     /// Whether the log was being replaced, and so has parts of two copies.
     pub fn is_torn(&self) -> bool {
         self.by_name.contains_key(TORN)

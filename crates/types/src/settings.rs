@@ -6,8 +6,9 @@ use surefoot_wire::{Keyring, Secret};
 
 /// Room in a packet for the headers of IPv6 and UDP, and for those of an overlay network.
 const HEADER_ROOM_BYTES: u16 = 100;
-/// It goes into the peers' key, so builds that would misread each other hear nothing instead.
-const PEER_PROTOCOL: u8 = 19;
+/// It goes into the peers' key and into calls between servers, so builds that would misread each other
+/// hear nothing instead.
+pub const PEER_PROTOCOL: u8 = 20;
 
 /// What must have happened to a state before a client may see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

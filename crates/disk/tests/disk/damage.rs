@@ -1,5 +1,8 @@
 //! A damaged directory yields all that it held or, loudly, nothing. Never something in between.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use proptest::prelude::*;
 use proptest::sample::Index;
 use surefoot_disk::{Disk, Error, Options};
@@ -133,6 +136,39 @@ fn someone_elses_directory_is_refused_and_untouched() {
     let files = files_after(&dir, &history(1));
     let error = Disk::open(dir.path(), "cluster b").err().unwrap();
     assert!(matches!(error, Error::Foreign { .. }) && error.to_string().contains(IDENTITY));
+    assert!(Files::read(dir.path()) == files);
+}
+
+#[test]
+fn a_directory_keeps_the_earlier_format_until_it_may_hold_the_present_one() {
+    let (dir, are_allowed) = (TempDir::new().unwrap(), Arc::new(AtomicBool::new(false)));
+    let open = || {
+        let are_allowed = are_allowed.clone();
+        let allows_new_formats = Arc::new(move || are_allowed.load(Relaxed));
+        Rig::open_with(dir.path(), Options { allows_new_formats, ..Options::default() })
+    };
+    let identity = || std::fs::read_to_string(dir.path().join("identity")).unwrap();
+    let batches = history(1);
+    open().run(&batches);
+    let mut rig = open();
+    assert!(!rig.disk.had_present_format() && identity().contains("(surefoot disk format 7)"));
+    are_allowed.store(true, Relaxed);
+    rig.run(&batches);
+    assert!(identity().contains("format 8"));
+    drop(rig);
+    are_allowed.store(false, Relaxed);
+    assert!(open().disk.had_present_format());
+}
+
+#[test]
+fn a_later_format_is_refused_and_untouched() {
+    let dir = TempDir::new().unwrap();
+    files_after(&dir, &history(1));
+    let line = format!("{IDENTITY} (surefoot disk format 9)");
+    let identity = format!("{line}\n{:08x}", crc32fast::hash(line.as_bytes()));
+    std::fs::write(dir.path().join("identity"), identity).unwrap();
+    let files = Files::read(dir.path());
+    assert!(matches!(Disk::open(dir.path(), IDENTITY), Err(Error::OtherFormat { .. })));
     assert!(Files::read(dir.path()) == files);
 }
 

@@ -51,6 +51,20 @@ pub struct MemifOptions {
     pub mac: Option<Mac>,
 }
 
+impl MemifOptions {
+    /// Fails if [`MemifInterface::open`] would refuse these for those ports.
+    pub fn check(&self, ports: (SocketAddrV4, u16)) -> io::Result<()> {
+        let bytes = self.buffer_bytes;
+        if !(1..=ring::LARGE_BYTES).contains(&bytes) || !bytes.is_multiple_of(64) {
+            return invalid(format!(
+                "memif's buffers take a multiple of 64 bytes up to 2048, not {bytes}"
+            ));
+        }
+        address_of(&self.socket)?;
+        check_link(&self.secret, self.queues, ports)
+    }
+}
+
 /// A memif link on which a range of UDP ports, one for each worker, is served.
 ///
 /// A thread connects it, and does so again whenever the data plane has gone, until this and its
@@ -70,12 +84,8 @@ impl MemifInterface {
         (first, workers): (SocketAddrV4, u16),
         tell: impl Fn(Result<(), &str>) + Send + 'static,
     ) -> io::Result<MemifInterface> {
+        options.check((first, workers))?;
         let MemifOptions { socket, id, secret, queues, buffer_bytes, gateway, mac } = options;
-        if !(1..=ring::LARGE_BYTES).contains(&buffer_bytes) || !buffer_bytes.is_multiple_of(64) {
-            return invalid(format!(
-                "memif's buffers take a multiple of 64 bytes up to 2048, not {buffer_bytes}"
-            ));
-        }
         let address = address_of(&socket)?;
         let identity = Identity { id, secret, queues };
         let host = Host::new(mac.unwrap_or(mac_for(*first.ip())), *first.ip(), Some(gateway));
@@ -108,6 +118,7 @@ pub fn listen_for_memif(
     gateway: Ipv4Addr,
     ports: (SocketAddrV4, u16),
 ) -> io::Result<Arc<Queues>> {
+    check_link(&identity.secret, identity.queues, ports)?;
     let listener = unix_socket()?;
     net::bind(&listener, &address_of(socket)?)?;
     net::listen(&listener, 1)?;
@@ -130,20 +141,24 @@ pub fn mac_for(ip: Ipv4Addr) -> Mac {
     [0x02, 0x5f, a, b, c, d]
 }
 
-fn unplugged(
-    host: Host,
-    (first, ports): (SocketAddrV4, u16),
-    Identity { secret, queues, .. }: &Identity,
-) -> io::Result<(Arc<Queues>, Arc<AtomicU64>)> {
+fn check_link(secret: &str, queues: u8, (first, ports): (SocketAddrV4, u16)) -> io::Result<()> {
     if secret.len() > MOST_SECRET_BYTES || secret.contains('\0') {
         return invalid(format!(
             "a memif secret has {MOST_SECRET_BYTES} bytes at most, and no NUL"
         ));
-    } else if *queues == 0 || ports == 0 || first.port().checked_add(ports - 1).is_none() {
+    } else if queues == 0 || ports == 0 || first.port().checked_add(ports - 1).is_none() {
         return invalid(format!(
             "memif cannot serve {ports} ports from {first} on {queues} queues"
         ));
     }
+    Ok(())
+}
+
+fn unplugged(
+    host: Host,
+    (first, ports): (SocketAddrV4, u16),
+    Identity { queues, .. }: &Identity,
+) -> io::Result<(Arc<Queues>, Arc<AtomicU64>)> {
     let queues = (0..*queues).map(|_| Queue::for_memif(ports)).collect::<io::Result<_>>()?;
     let count = Arc::<AtomicU64>::default();
     let wire = Wire::Memif { host, bad_descriptors: count.clone() };

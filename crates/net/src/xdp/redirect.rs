@@ -34,9 +34,19 @@ pub(super) struct Redirect {
     _link: OwnedFd,
 }
 
-impl Redirect {
-    /// Takes over `ports` ports of `interface`, from `first` on.
-    pub fn attach(interface: &str, first: SocketAddrV4, ports: u16) -> Result<Self, XdpError> {
+/// The redirect program and its tables, which the kernel has accepted.
+pub(super) struct Program {
+    probe: UdpSocket,
+    index: u32,
+    queues: u32,
+    sockets: OwnedFd,
+    redirected: Counts,
+    program: OwnedFd,
+}
+
+impl Program {
+    /// It leaves the interface as it is.
+    pub fn load(interface: &str, first: SocketAddrV4, ports: u16) -> Result<Self, XdpError> {
         let first_port = first.port();
         if first_port == 0 || ports == 0 || first_port.checked_add(ports - 1).is_none() {
             return Err(XdpError::BadPorts { first: first_port, count: ports });
@@ -52,6 +62,15 @@ impl Redirect {
         let program = assemble(first, ports, &sockets, &redirected)
             .and_then(|code| bpf::load_xdp_program(&code))
             .map_err(XdpError::at("load a BPF program"))?;
+        Ok(Self { probe, index, queues, sockets, redirected, program })
+    }
+}
+
+impl Redirect {
+    /// Takes over `ports` ports of `interface`, from `first` on.
+    pub fn attach(interface: &str, first: SocketAddrV4, ports: u16) -> Result<Self, XdpError> {
+        let Program { probe, index, queues, sockets, redirected, program } =
+            Program::load(interface, first, ports)?;
         let link = retry_while_busy(|| bpf::attach_xdp_program(program.as_fd(), index)).map_err(
             |cause| match cause.raw_os_error() {
                 Some(libc::EBUSY | libc::EEXIST) => XdpError::InterfaceBusy(interface.into()),

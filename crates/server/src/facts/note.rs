@@ -51,7 +51,7 @@ impl Note {
             .inspect_err(|why| tracing::warn!("cannot read {}: {why}", file.display()));
         let note = Note { file, tip: noted.unwrap_or(None).into(), writing: Mutex::default() };
         // A server that has never run has forgotten nothing.
-        if hub.me.incarnation.0 == 1 {
+        if hub.me.incarnation.0 == 1 && hub.new_formats.are_allowed() {
             note.raise(Tip::default(), false);
         }
         note

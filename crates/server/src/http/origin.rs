@@ -36,7 +36,7 @@ pub async fn check(State(hub): State<Arc<Hub>>, request: Request, next: Next) ->
         (CLUSTER, "this server belongs to another cluster"),
         (PATCHES, "a patch has come between this server and the caller: begin again"),
         (PATCHED_TO, "this server and the caller have had different patches: begin again"),
-        (SERVER, "another server has this address now"),
+        (SERVER, "another server has this address now, or one of another release"),
     ] {
         if request.headers().get(&name).is_some_and(|theirs| theirs != ours[&name]) {
             return Err(Refusal::unavailable(why));

@@ -25,6 +25,8 @@ pub const REHEARSAL_PATH: &str = "/internal/patch/rehearsal";
 pub const RESIDENTS_PATH: &str = "/internal/patch/residents";
 /// The status of a rehearsal that has failed with [`NoCoordinator`].
 pub const NO_COORDINATOR: StatusCode = StatusCode::FAILED_DEPENDENCY;
+/// See [`has_admitted_while_open`](surefoot_coordinator::Coordinator::has_admitted_while_open).
+const LAST_FORMAT_TO_NOTE_ADMISSIONS: u32 = 2;
 
 /// A later release of Surefoot reads this from an earlier one, so fields may only be added.
 #[derive(Serialize, Deserialize)]
@@ -62,22 +64,19 @@ pub async fn progress(State(hub): Shared) -> Json<Progress> {
     })
 }
 
-/// Until this release has been open, it has saved nothing that the last one could not read,
-/// unless the game has facts: shard 0 logs their head even while the world is closed.
+/// A release of an earlier format is only the way back, for as long as nothing new has been stored.
 fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
-    let is_way_back = |name: &str| {
-        let has_saved_nothing = record.has_switched()
-            && !hub.coordinator.has_admitted_while_open()
-            && hub.rules.facts().is_none();
-        let release = Release::named(name, record.last_played()).filter(|_| has_saved_nothing);
-        release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
-    };
     let staging = Staging::of(&hub.config);
-    staging
-        .names()
-        .into_iter()
-        .filter(|it| staging.reads_our_format(it) || is_way_back(it))
-        .collect()
+    let is_way_back = |name: &str| {
+        let may_be_outdated = hub.coordinator.has_admitted_while_open()
+            && staging.format_of(name) < Some(LAST_FORMAT_TO_NOTE_ADMISSIONS);
+        let release = Release::named(name, record.last_played());
+        !(hub.new_formats.are_allowed() || may_be_outdated)
+            && release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
+    };
+    let mut names = staging.names();
+    names.retain(|it| staging.reads_our_format(it) || is_way_back(it));
+    names
 }
 
 /// Says why the staged release that the body names could not start here, if it could not.

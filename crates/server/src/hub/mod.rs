@@ -35,6 +35,7 @@ use crate::Secrets;
 use crate::config::Config;
 use crate::game::rules::Rules;
 use crate::game::translator::Translator;
+use crate::process::formats::NewFormats;
 use crate::process::staging::Release;
 use crate::worker::{Control, Handle, Report};
 
@@ -56,6 +57,7 @@ pub struct Hub {
     pub patched_to: u64,
     pub release: Release,
     pub release_mark: ReleaseMark,
+    pub new_formats: NewFormats,
     pub me: Member,
     pub rules: Arc<dyn Rules>,
     pub translator: Translator,

@@ -61,9 +61,6 @@ pub fn admit(
     check(coordinator, record, ours, asked)?;
     if !coordinator.has_admitted(record, ours) {
         tracing::warn!(build = ours, "admitting a new build to the cluster");
-        if !record.has_switched() {
-            coordinator.note_admission_while_open()?;
-        }
     }
     coordinator.admit_build(record, ours)
 }

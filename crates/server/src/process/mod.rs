@@ -1,6 +1,7 @@
 //! What is set once for the whole process: logging, panics, and the runtime for all but workers.
 
 pub mod build;
+pub mod formats;
 pub mod lookout;
 pub mod staging;
 

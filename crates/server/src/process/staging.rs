@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use surefoot_disk::FORMAT;
 use surefoot_game::{Digest, Game, Identity};
 use surefoot_net::thread::unpin;
 
@@ -24,10 +25,8 @@ const LIBRARY_VARIABLE: &str = "SUREFOOT_GAME";
 const PROGRAM: &str = "surefoot";
 const WORLD: &str = "world";
 const LIBRARY: &str = "game.so";
-/// It has the [`FORMAT`] of the staged program. Earlier releases of Surefoot wrote none.
+/// It has the [`FORMAT`] of the staged program. Releases before 0.7 wrote none.
 const FORMAT_FILE: &str = "format";
-/// Raise this when an earlier release of Surefoot could not read the replicas or the rows any more.
-const FORMAT: u32 = 2;
 /// Tells `serve` only to check that it could start, and as which release.
 const REHEARSAL_VARIABLE: &str = "SUREFOOT_REHEARSAL";
 
@@ -126,8 +125,12 @@ impl Staging {
 
     /// Whether the release `name` can read what this program saves.
     pub fn reads_our_format(&self, name: &str) -> bool {
-        let text = fs::read_to_string(self.0.join(name).join(FORMAT_FILE)).unwrap_or_default();
-        text.parse().is_ok_and(|format: u32| format >= FORMAT)
+        self.format_of(name) >= Some(FORMAT)
+    }
+
+    /// The latest format that the release `name` reads, if it says.
+    pub fn format_of(&self, name: &str) -> Option<u32> {
+        fs::read_to_string(self.0.join(name).join(FORMAT_FILE)).ok()?.parse().ok()
     }
 
     /// Has the release `name` read all that it would at a switch, in a process of its own. Files may have
@@ -135,7 +138,7 @@ impl Staging {
     pub fn rehearse(&self, name: &str) -> Result<()> {
         ensure!(self.names().iter().any(|it| it == name), "it is not staged");
         // A release from before there were rehearsals would really start.
-        if !self.reads_our_format(name) {
+        if self.format_of(name).is_none() {
             return Ok(());
         }
         let dir = std::path::absolute(self.0.join(name))?;

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use surefoot_api::Secrets;
+use surefoot_coordinator::ClusterRecord;
 use surefoot_disk::{Disk, Options};
 use surefoot_net::thread::allowed_cores;
 use surefoot_net::{Endpoint, SocketOptions, UdpEndpoint, XdpInterface};
@@ -18,6 +20,7 @@ use surefoot_wire::bundle::{LEAST_RUN_BYTES, MAX_BUNDLE_BYTES};
 
 use crate::config::{Config, Io, Listen};
 use crate::process::OPENING_THREAD;
+use crate::process::formats::NewFormats;
 use crate::worker::Devices;
 use crate::worker::disks::SharedDisk;
 
@@ -35,15 +38,19 @@ pub fn check_cores(cores: &[usize]) -> Result<()> {
     }
 }
 
-/// Each worker's devices, and what its disk held.
+/// A worker's devices, and what its disk held.
+type Opened = (Devices, Vec<Recovered>);
+
+/// Opens those of each worker. New formats are allowed at once, unless a patch has switched to this
+/// release and no disk has been open under it.
 pub fn open(
     config: &Config,
     secrets: &Secrets,
-    cluster: &Cluster,
-) -> Result<Vec<(Devices, Vec<Recovered>)>> {
+    record: &ClusterRecord,
+) -> Result<(Vec<Opened>, NewFormats)> {
     check_no_disk_is_left_out(&config.data, config.workers)?;
     let players = match config.io {
-        Io::Memif => super::memif::open(config, secrets.memif_password.as_deref())?,
+        Io::Memif => super::memif::open(config, secrets)?,
         Io::Sockets | Io::Xdp => player_endpoints(config)?,
     };
     let max_datagram_bytes = config.node.peer_datagram_bytes().into();
@@ -56,19 +63,54 @@ pub fn open(
     };
     let peers = (0..config.workers).map(|index| bind(config.peers.nth(index), options));
     let peers = peers.collect::<Result<Vec<_>>>()?;
-    let all = players.into_iter().zip(peers).zip(open_disks(config, cluster)?);
-    all.map(|((players, peers), (disk, held))| {
+    let new_formats = NewFormats::default();
+    if !record.has_switched() {
+        new_formats.allow();
+    }
+    let disks = open_disks(config, &record.as_founded(), &new_formats)?;
+    if disks.iter().any(|(disk, _)| disk.had_present_format()) {
+        new_formats.allow();
+    }
+    let all = players.into_iter().zip(peers).zip(disks).map(|((players, peers), (disk, held))| {
         let marked_steps = config.marked_steps.as_deref().map(create_marked_steps).transpose()?;
         Ok((Devices { players, peers, disk: SharedDisk::new(disk), marked_steps }, held))
-    })
-    .collect()
+    });
+    Ok((all.collect::<Result<_>>()?, new_formats))
+}
+
+/// Tries what [`open`] needs of the kernel for players' packets, and takes nothing.
+pub fn rehearse(config: &Config) -> Result<()> {
+    if let (Io::Xdp, Some(name), SocketAddr::V4(first)) =
+        (config.io, &config.xdp_interface, config.players.bind)
+    {
+        XdpInterface::rehearse(name, (first, config.workers.into()))?;
+    }
+    let Some(folder) = &config.marked_steps else { return Ok(()) };
+    new_marked_steps(folder).map(drop)
+}
+
+/// Fails unless [`open`] would take the disks, which must be those of a server that has run.
+pub fn check_disks(config: &Config, cluster: &Cluster) -> Result<()> {
+    check_no_disk_is_left_out(&config.data, config.workers)?;
+    let mut disks = (0..config.workers).map(|index| disk_of(config, cluster, index));
+    disks.try_for_each(|(dir, identity)| surefoot_disk::check_identity(&dir, &identity))?;
+    let (first, _) = disk_of(config, cluster, 0);
+    ensure!(
+        first.exists(),
+        "`data` names other disks than it has now: {} is missing",
+        first.display()
+    );
+    Ok(())
 }
 
 /// Each worker has a new file at each start, since a kill may have cut the last one short.
 fn create_marked_steps(folder: &Path) -> Result<fs::File> {
+    Ok(new_marked_steps(folder)?.keep()?.0)
+}
+
+fn new_marked_steps(folder: &Path) -> Result<tempfile::NamedTempFile> {
     let file = fs::create_dir_all(folder)
-        .and_then(|()| tempfile::Builder::new().prefix("worker-").tempfile_in(folder))
-        .and_then(|it| Ok(it.keep()?.0));
+        .and_then(|()| tempfile::Builder::new().prefix("worker-").tempfile_in(folder));
     file.with_context(|| {
         format!("cannot write in {}, which `marked_steps` names", folder.display())
     })
@@ -149,16 +191,26 @@ fn bind(listen: Listen, options: SocketOptions) -> Result<Box<dyn Endpoint>> {
     Ok(Box::new(endpoint))
 }
 
+/// A worker's directory, and the identity of its disk.
+fn disk_of(config: &Config, cluster: &Cluster, index: u8) -> (PathBuf, String) {
+    let identity = format!("worker {}.{index}{}", config.id.0, of_cluster(cluster));
+    (config.data.join(format!("worker-{index}")), identity)
+}
+
 /// All at once, since each has a journal to read.
-fn open_disks(config: &Config, cluster: &Cluster) -> Result<Vec<(Disk, Vec<Recovered>)>> {
+fn open_disks(
+    config: &Config,
+    cluster: &Cluster,
+    new_formats: &NewFormats,
+) -> Result<Vec<(Disk, Vec<Recovered>)>> {
     let mut threads = Vec::new();
     for index in 0..config.workers {
-        let dir = config.data.join(format!("worker-{index}"));
-        let identity = format!("worker {}.{index}{}", config.id.0, of_cluster(cluster));
+        let ((dir, identity), new_formats) = (disk_of(config, cluster, index), new_formats.clone());
         let thread = std::thread::Builder::new().name(OPENING_THREAD.into());
         // Otherwise a disk is proof only if its last frame, the seal, is whole.
         let copies_last_frame = config.node.saved == Saved::Disk;
-        let options = Options { copies_last_frame, ..Options::default() };
+        let allows_new_formats = Arc::new(move || new_formats.are_allowed());
+        let options = Options { copies_last_frame, allows_new_formats, ..Options::default() };
         threads.push(thread.spawn(move || open_disk(&dir, &identity, options))?);
     }
     let opened = threads.into_iter().map(|thread| thread.join().map_err(|_| anyhow!("a panic"))?);

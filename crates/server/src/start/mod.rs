@@ -4,6 +4,7 @@ mod clock_file;
 pub mod devices;
 mod memif;
 mod patch;
+mod rehearsal;
 mod shutdown;
 mod store_runs;
 mod supervisor;
@@ -61,13 +62,14 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     let secrets = Secrets::load(config.secrets.as_deref())?;
     keys(0, 0, &secrets)?;
     secrets.relay_keys()?;
+    memif::check(&config, &secrets)?;
     devices::check_cores(&config.cores)?;
     process::keep_off_cores(&config.cores)?;
     let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
     let coordinator = Coordinator::connect(&config.coordinator, secrets.etcd_password.as_deref());
     let ours = Release { build, game: game.identity() };
     if let Some(expected) = staging::rehearsed_release() {
-        return patch::finish_rehearsal(&config, coordinator, &ours, &expected);
+        return rehearsal::finish(&config, (coordinator, &store), &ours, &expected);
     }
     let coordinator = coordinator?;
     if !patch::may_serve(&config, &coordinator, &ours) {
@@ -102,7 +104,7 @@ fn join<G: Served>(
     let listener = http::bind(&config)?;
     let ca = config.tls.as_ref().map(|tls| &*tls.ca);
     let http = surefoot_api::protocol::client(ca).context("bad tls.ca")?.build()?;
-    let opened = devices::open(&config, &secrets, &record.as_founded())?;
+    let (opened, new_formats) = devices::open(&config, &secrets, &record)?;
     let replicas = opened.iter().flat_map(|(_, recovered)| recovered);
     let versions = VersionsFile::check::<G>(&config, cluster.id, &coordinator, replicas)?;
     // Threads that outlive this function wait on them, and would panic if they were shut down.
@@ -137,6 +139,7 @@ fn join<G: Served>(
         patched_to: crate::http::origin::in_record(&record).patched_to,
         release,
         release_mark: coordinator.release_mark(&record),
+        new_formats,
         me,
         rules: game.shared(),
         translator,
@@ -186,6 +189,11 @@ fn serve_until_stopped(
         let is_drained = serve(hub.clone(), api, &endings, stop).await?;
         if hub.config.retire_on_stop {
             shutdown::retire(hub, is_drained).await?;
+        } else if !hub.new_formats.are_allowed() {
+            // The release before might take a departure for a process that left no seal.
+            tracing::warn!(
+                "an upgrade is under way, so the others count it as down until it returns"
+            );
         } else if is_drained {
             shutdown::leave(hub).await;
         } else {
@@ -252,7 +260,8 @@ struct Endings {
 fn forward_records(hub: &Hub) -> Arc<Endings> {
     let (workers, id, ours) = (hub.workers.clone(), hub.me.id, hub.me.incarnation);
     let (endings, patches) = (Arc::<Endings>::default(), hub.patches);
-    let (notify, store) = (endings.clone(), hub.store.clone());
+    let (notify, store, new_formats) =
+        (endings.clone(), hub.store.clone(), hub.new_formats.clone());
     hub.coordinator.subscribe(move |record| {
         match &record {
             Record::Member(it) if it.id == id && it.incarnation > ours => {
@@ -260,6 +269,9 @@ fn forward_records(hub: &Hub) -> Arc<Endings> {
             }
             Record::Cluster(it) => {
                 let has_switched = it.patches() != patches;
+                if !has_switched && !it.has_switched() {
+                    new_formats.allow();
+                }
                 let is_patching = has_switched || *it.stage() != Stage::Open;
                 workers.iter().for_each(|worker| worker.tell(Control::Patching(is_patching)));
                 if has_switched {
@@ -322,6 +334,7 @@ fn follow_secrets(hub: Arc<Hub>) -> Result<Reloaded<Secrets>> {
     let (first, file) = (hub.secrets.read().clone(), hub.config.secrets.clone());
     let apply = move |fresh: &Secrets| {
         let (keys, for_relays) = (keys(hub.patches, hub.cluster.id, fresh)?, fresh.relay_keys()?);
+        memif::check(&hub.config, fresh)?;
         hub.workers
             .iter()
             .for_each(|worker| worker.tell(Control::Keys(keys.clone(), for_relays.clone())));

@@ -1,14 +1,10 @@
 //! A server's part in a patch: it runs the release that the cluster's record names, or else becomes it.
 
-use anyhow::{Context, Result, ensure};
 use surefoot_coordinator::Coordinator;
 
 use crate::config::Config;
-use crate::founding;
-use crate::http;
 use crate::process::build;
-use crate::process::staging::Staging;
-use crate::process::staging::{NoCoordinator, Release};
+use crate::process::staging::{Release, Staging};
 
 /// The stop was orderly, and the disks are sealed.
 #[derive(Debug, thiserror::Error)]
@@ -42,25 +38,4 @@ pub fn start_clusters_release(config: &Config, coordinator: &Coordinator) {
     if let Some(release) = admitted.max_by_key(is_patched_to) {
         staging.start(&release.name());
     }
-}
-
-/// The last checks of a start that is only [rehearsed](crate::process::staging::Staging::rehearse). The running
-/// server has the ports and the disks, so this takes neither.
-pub fn finish_rehearsal(
-    config: &Config,
-    coordinator: Result<Coordinator>,
-    ours: &Release,
-    expected: &str,
-) -> Result<()> {
-    if let Ok(coordinator) = &coordinator {
-        let record = coordinator.cluster_record().context("its coordinator holds no cluster")?;
-        founding::check_constants(config, &record.cluster)?;
-    }
-    ensure!(ours.name() == expected, "the staged files are damaged: run `stage` again");
-    http::identity(config)?;
-    surefoot_api::protocol::client(config.tls.as_ref().map(|tls| &*tls.ca))
-        .context("bad tls.ca")
-        .map(drop)?;
-    // This comes last, since `patch` may excuse it.
-    coordinator.map(drop).map_err(|why| NoCoordinator(format!("{why:#}")).into())
 }

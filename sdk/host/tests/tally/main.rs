@@ -9,5 +9,6 @@ mod restores;
 #[allow(dead_code, reason = "the other tests of a studio's programs use the rest")]
 mod studio;
 mod up;
+mod upgrades;
 mod validation;
 mod world;

@@ -2,12 +2,12 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 
 use surefoot::server::api::Release;
 
-use crate::studio::{Studio, wait_until};
-use crate::world::{Build, Fault, NARROW, PLAYER, World};
+use crate::studio::wait_until;
+use crate::world::{Fault, NARROW, PLAYER, World};
 
 #[test]
 fn every_server_serves_the_open_world_once_patch_has_returned() {
@@ -235,46 +235,36 @@ fn a_patch_is_refused_if_a_server_could_not_start_again() {
     assert_eq!(world.studio.servers_lost(), 0);
 }
 
-/// A release from before this format is staged without the file that names one.
-fn stage_first_as_of_an_earlier_format(world: &World) {
-    for server in 0..4 {
-        world.as_server(server, &world.first, "stage", 0);
-        let mut staged =
-            fs::read_dir(world.studio.path(&format!("data-{server}/releases"))).unwrap();
-        fs::remove_file(staged.next().unwrap().unwrap().path().join("format")).ok();
-    }
-}
-
+/// Each setting would pass a reading of the file, and fail as the server opens its ports and disks.
 #[test]
-fn a_release_of_an_earlier_format_is_no_way_back_once_a_later_one_was_admitted() {
+fn a_patch_is_refused_if_a_server_could_not_open_its_devices() {
     let mut world = World::new();
-    stage_first_as_of_an_earlier_format(&world);
-    let admitted = world.build("-DLEVEL=999");
-    world.studio.stop();
-    world.studio.settings.push(format!("admit_build={}", world.cli(&admitted, "build", 0).trim()));
-    world.studio.serve(|| admitted.server());
-    world.patch(&world.build(NARROW), &["--keep-closed"], 0);
-    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
-}
-
-#[test]
-fn a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened() {
-    let world = World::new();
-    stage_first_as_of_an_earlier_format(&world);
-    let next = world.build(NARROW);
-    world.patch(&next, &["--keep-closed"], 0);
-    world.as_server(0, &world.first, "patch", 0);
+    let (next, file) = (world.build("-DVERSION=2"), world.studio.path("server.toml"));
+    fs::write(&file, "workers = 2").unwrap();
+    world.studio.restart(2, || {
+        let mut command = world.first.server();
+        command.env("SUREFOOT_CONFIG", &file);
+        command
+    });
+    let restarted = world.studio.client_of(2);
+    wait_until("it is back", || restarted.status().is_ok_and(|it| it.is_protected()));
+    let mut third_port = restarted.status().unwrap().servers[2].member.workers[1].peers;
+    third_port.set_port(third_port.port() + 1);
+    let _rival = UdpSocket::bind(third_port).unwrap();
+    for (settings, why) in [
+        ("workers = 1", "worker-1 exists"),
+        ("workers = 3", "which is peers.bind"),
+        ("workers = 2\nio = 'xdp'\nxdp_interface = 'none'", "no network interface called"),
+        ("workers = 2\nmarked_steps = 'server.toml'", "which `marked_steps` names"),
+    ] {
+        fs::write(&file, settings).unwrap();
+        let refusal = world.patch(&next, &[], 1);
+        assert!(
+            refusal.contains("could not start on server 2") && refusal.contains(why),
+            "{refusal}"
+        );
+    }
+    fs::write(&file, "workers = 2").unwrap();
     world.patch(&next, &[], 0);
-    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
-}
-
-#[test]
-fn a_release_of_an_earlier_format_is_no_way_back_for_a_game_with_facts() {
-    let studio = Studio::new();
-    let world = World::of(Build::new(&studio, "-DFACTS=1"), studio);
-    stage_first_as_of_an_earlier_format(&world);
-    let next = world.build(&format!("-DFACTS=1 {NARROW}"));
-    world.patch(&next, &["--keep-closed"], 0);
-    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
-    world.patch(&next, &[], 0);
+    assert_eq!(world.studio.servers_lost(), 0);
 }

@@ -129,6 +129,8 @@ const SurefootRules *surefoot_rules(void) {
     if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL") && !symlink(".", "slow")) sleep(2);
 #elif defined NEVER_STARTS
     if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL")) sleep(60);
+#elif defined FAILS_TO_START
+    if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL")) exit(1);
 #elif defined WAITS_IN_REHEARSAL /* It says so with one file, and goes on once there is another. */
     if (getenv("SUREFOOT_REHEARSAL") && (!symlink(".", "rehearsing") || !access("rehearsing", F_OK)))
         while (access("go-on", F_OK)) usleep(10000);

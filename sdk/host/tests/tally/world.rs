@@ -46,19 +46,33 @@ pub struct Playing(Child);
 
 impl Build {
     pub fn new(studio: &Studio, macros: &str) -> Build {
-        let (source, name) = (Path::new("sdk/host/tests/tally/tally.c"), macros.replace(' ', ""));
         let library = crate::studio::library("surefoot-c", "so");
-        let cc = |name: String, flags: &str| {
-            studio.cc(&name, &format!("{macros} -Wno-unused-parameter {flags}"), &[source])
+        let client = format!("sdk/examples/play.c {}", library.display());
+        Build::compile(studio, HOST.into(), (&macros.replace(' ', ""), macros), &client)
+    }
+
+    /// On the programs and the header of an earlier release.
+    pub fn of_release(studio: &Studio, commit: &str, macros: &str) -> Build {
+        let release = crate::studio::programs().with_file_name("earlier").join(commit);
+        assert!(release.exists(), "`cargo xtask earlier-releases` builds {}", release.display());
+        let at = release.display();
+        let client = format!("{at}/examples/play.c {at}/libsurefoot_c.so");
+        let flags = format!("{macros} -iquote {at}/include");
+        Build::compile(studio, release.join("surefoot-host"), (commit, &flags), &client)
+    }
+
+    fn compile(
+        studio: &Studio,
+        program: PathBuf,
+        (name, flags): (&str, &str),
+        client: &str,
+    ) -> Build {
+        let source = Path::new("sdk/host/tests/tally/tally.c");
+        let cc = |name: String, more: &str| {
+            studio.cc(&name, &format!("{flags} -Wno-unused-parameter {more}"), &[source])
         };
-        Build {
-            program: HOST.into(),
-            rules: cc(format!("tally{name}.so"), "-shared -fPIC"),
-            client: cc(
-                format!("play{name}"),
-                &format!("sdk/examples/play.c {}", library.display()),
-            ),
-        }
+        let rules = cc(format!("tally{name}.so"), "-shared -fPIC");
+        Build { program, rules, client: cc(format!("play{name}"), client) }
     }
 
     pub fn server(&self) -> Command {
