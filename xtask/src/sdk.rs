@@ -44,7 +44,11 @@ pub const BUILDS_WITH_PACKAGES: [(&str, &str); 5] = [
 
 /// A new user's first commands, of which `new-game.test.js` runs the last. The program is installed
 /// in `$STUDIO`, and not in the home of whoever runs the tests.
-const NEW_GAME: &str = r#"$XTASK package $STUDIO/surefoot-sdk > $STUDIO/printed
+///
+/// A second game has a rule that compilers have got wrong in release builds. Its own test holds each
+/// native build to the right result, and the template's test holds the wasm to that build.
+const NEW_GAME: &str = r#"repository=$PWD
+    $XTASK package $STUDIO/surefoot-sdk > $STUDIO/printed
     unset CARGO_TARGET_DIR CARGO_INCREMENTAL
     export CARGO_INSTALL_ROOT=$STUDIO PATH=$STUDIO/bin:$PATH
     cd $STUDIO
@@ -52,7 +56,15 @@ const NEW_GAME: &str = r#"$XTASK package $STUDIO/surefoot-sdk > $STUDIO/printed
     cargo surefoot new my-game
     cd my-game
     cargo surefoot build
-    cargo test --no-run"#;
+    cargo test --no-run
+
+    cd ..
+    cargo surefoot new fuelled
+    cd fuelled
+    git apply -p3 $repository/sdk/tests/fuel.patch
+    export CARGO_TARGET_DIR=$STUDIO/my-game/target
+    cargo test
+    cargo test --release"#;
 
 /// Each game's test holds the hash of its states to a constant, which was taken on x86-64 Linux.
 macro_rules! cross_build {
