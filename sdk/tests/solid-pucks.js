@@ -29,4 +29,16 @@ export async function blockAPuck(t, browser, cluster) {
   const { confirmed } = await runner.reach('it has reached the guard', (now) => now.confirmed.position_m[0] >= 8);
   const after = await runner.reach('it has pressed on', (now) => now.confirmed.tick > confirmed.tick + 100);
   assert.deepEqual(after.confirmed.position_m, [8, 0, 0]);
+  await runner.page.keyboard.up('ArrowRight');
+
+  // The plate begins at -9 m, so the guard stops the runner 4 mm short of it.
+  await put(cluster, guard.session, [-10_996, 6_000]);
+  await put(cluster, runner.session, [-5_000, 6_000]);
+  await runner.reach('it knows where the guard is now', (now) => now.near[0]?.position_m[0] === -10.996 && now.confirmed.position_m[2] === 6);
+  await runner.page.keyboard.down('ArrowLeft');
+  const blocked = await runner.reach('it is blocked again', (now) => now.confirmed.position_m[0] <= -8.996);
+  await runner.reach('it has pressed on again', (now) => now.confirmed.tick > blocked.confirmed.tick + 100);
+  const headers = { authorization: `Bearer ${cluster.adminToken()}` };
+  const saved = await (await fetch(`http://${cluster.servers()[0]}/v1/players/${runner.session}`, { headers })).json();
+  assert.deepEqual([saved.view.position, saved.view.events], [[-8_996, 6_000], 0]);
 }

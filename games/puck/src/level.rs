@@ -61,7 +61,7 @@ pub fn way_to_plate(state: &State) -> Option<u8> {
     sides.iter().position(|it| *it == (side(0), side(1))).map(|eighths| eighths as u8 * 32)
 }
 
-/// Ends a step in which the puck has slid away from the point `from`.
+/// Lets the ferry and the wall act on a puck that has slid away from the point `from`.
 pub(crate) fn step(state: &mut State, from: [i32; 2], rink: i32) {
     let (ferry, ferry_next) = (ferry_at(state.world.now()), ferry_at(state.world.advance()));
     if is_within(from, ferry, FERRY_REACH) {
@@ -73,7 +73,10 @@ pub(crate) fn step(state: &mut State, from: [i32; 2], rink: i32) {
     if meets_wall && !(x.unsigned_abs() <= DOOR_REACH && is_door_open(state)) {
         (state.position[1], state.velocity[1]) = (from[1], -state.velocity[1]);
     }
+}
 
+/// Call it once nothing more can move the puck, since an event cannot be taken back.
+pub(crate) fn tell_of_plate(state: &mut State, from: [i32; 2]) {
     let is_on_plate = |at| is_within(at, PLATE, PLATE_REACH);
     if is_on_plate(state.position) && !is_on_plate(from) {
         state.events.emit(Event { kind: Event::PLATE_CROSSED, at: state.position, ticks_ago: 0 });

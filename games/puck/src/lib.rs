@@ -123,6 +123,7 @@ impl Game for Puck {
             state.velocity[axis] = if bounced { -velocity } else { velocity };
         }
         level::step(state, from, self.rink);
+        level::tell_of_plate(state, from);
         shot::step(state, input.shot);
     }
 
