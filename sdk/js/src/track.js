@@ -28,6 +28,7 @@ export class Track {
     const pose = { ...after.pose, position_m: from.map((along, axis) => along + (to[axis] - along) * part) };
     if ('guessed_m' in pose) pose.guessed_m = before.pose.guessed_m.map((along, axis) => along + (pose.guessed_m[axis] - along) * part);
     if ('world_time' in pose) pose.world_time -= (pose.world_time - before.pose.world_time) * (1 - part);
+    if (after.pose.tick === after.pose.world_time) pose.tick = pose.world_time;
     return pose;
   }
 }
