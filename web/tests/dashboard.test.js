@@ -54,13 +54,13 @@ test('a server that stalls is named, with the cause', async (t) => {
     }
   })();
   try {
-    await page.getByText(new RegExp(`server ${id} is late for [\\d.]+% of its inputs: its machine keeps it from running`)).waitFor();
+    await page.getByText(new RegExp(`server ${id} is (late for [\\d.]+% of its|ejected for its late) inputs: its machine keeps it from running`)).waitFor();
   } finally {
     isNamed = true;
     await stalling;
   }
   t.diagnostic(`it was named after ${Date.now() - began} ms`);
-  await page.locator('#servers tr', { hasText: new RegExp(`^${id}127.*% · stalled`) }).waitFor();
+  await page.locator('#servers tr', { hasText: new RegExp(`^${id}127.*[%–] · stalled`) }).waitFor();
 });
 
 for (const [role, command] of [['Relay', 'relay'], ['View server', 'view']]) {

@@ -6,7 +6,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use crate::events::EventBacklog;
 use crate::map::{Member, Placement, ServerId, WorkerId};
-use crate::punctuality::{LateShare, Punctuality};
+use crate::punctuality::{LateCause, LateShare, Punctuality};
 
 /// Every server and every shard. Figures for other workers come by gossip, and lag a little.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +137,11 @@ impl FromIterator<ServerId> for ServerFilter {
 }
 
 impl Load {
+    /// What made its inputs late, if it is ejected and had any.
+    pub fn ejected_for(&self) -> Option<LateCause> {
+        self.punctuality.cause.filter(|_| self.condition == Condition::Ejected)
+    }
+
     /// Whether it should give shards away because it is late.
     pub fn is_over_on_time_limit(&self) -> bool {
         self.condition == Condition::Ejected
@@ -147,11 +152,12 @@ impl Load {
 impl ServerStatus {
     /// Of all its workers' inputs together. `None` if it has no players.
     pub fn punctuality(&self) -> Option<Punctuality> {
-        // One that has just lost its players for it must still say why.
-        let was_late =
-            |it: &Load| it.condition == Condition::Ejected && it.punctuality.breach().is_some();
-        let weight = |it: &Load| it.sessions.max(was_late(it).into());
-        Punctuality::together(self.loads.iter().map(|it| (it.punctuality, weight(it))))
+        Punctuality::together(self.loads.iter().map(|it| (it.punctuality, it.sessions)))
+    }
+
+    /// Why one of its workers is ejected.
+    pub fn ejected_for(&self) -> Option<LateCause> {
+        self.loads.iter().find_map(Load::ejected_for)
     }
 }
 

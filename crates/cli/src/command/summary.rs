@@ -78,17 +78,18 @@ pub fn describe(status: &ClusterStatus) -> String {
 }
 
 fn lateness(server: &ServerStatus) -> Option<String> {
-    let punctuality = server.punctuality()?;
+    let id = server.member.id.0;
+    let Some(punctuality) = server.punctuality().filter(|it| it.breach().is_some()) else {
+        let why = server.ejected_for()?.advice();
+        return Some(format!("Server {id} is ejected for its late inputs: {why}."));
+    };
     let (why, late_percent) =
         (punctuality.breach()?.advice(), 100.0 * (1.0 - punctuality.on_time_share()));
     let remedy = match server.loads.iter().any(|it| it.lacks_room) {
         true => " No other server has room for its players, so add one.",
         false => "",
     };
-    Some(format!(
-        "Server {} answers {late_percent:.1}% of its inputs late: {why}.{remedy}",
-        server.member.id.0
-    ))
+    Some(format!("Server {id} answers {late_percent:.1}% of its inputs late: {why}.{remedy}"))
 }
 
 fn events(EventBacklog { unread, fullest, oldest_s }: EventBacklog) -> Option<String> {

@@ -19,6 +19,7 @@ use crate::health::on_time_limit::Late;
 use crate::health::outlier::Cause;
 use crate::map::Placement;
 use crate::placement;
+use crate::punctuality::Punctuality;
 use crate::settings::Saved;
 use crate::status::{Condition, Load, StoreHealth};
 use crate::time::interval::Interval;
@@ -323,7 +324,10 @@ fn publish_lateness<G: Game>(cx: &mut Context<G>, sessions: u32, link_delay: Dur
         playing_share: vitals.reactions.playing_share,
         is_short_of_network: vitals.reactions.blames_own_links,
     };
-    vitals.load.punctuality = vitals.lateness.end_interval(now, circumstances, &mut cx.io.counters);
+    let measured = vitals.lateness.end_interval(now, circumstances, &mut cx.io.counters);
+    // An ejected worker has no inputs to be late with, and must still say why it was ejected.
+    let ejected_for = vitals.load.ejected_for();
+    vitals.load.punctuality = Punctuality { cause: measured.cause.or(ejected_for), ..measured };
     vitals.load.takeover_pause_ms = vitals.lateness.takeover_pause(now).as_millis() as u32;
     vitals.load.lost_leaders = vitals.lateness.lost_leaders(now);
 }

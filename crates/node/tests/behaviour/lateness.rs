@@ -32,8 +32,11 @@ struct Watched {
 impl Watched {
     fn new(saved: Saved) -> Watched {
         // The leader must keep its players, to be compared with them.
-        let mut cluster =
-            Cluster::new(Settings { saved, balances_players: false, ..Settings::default() });
+        Watched::with(Settings { saved, balances_players: false, ..Settings::default() })
+    }
+
+    fn with(settings: Settings) -> Watched {
+        let mut cluster = Cluster::new(settings);
         cluster.players.extend((2..PLAYERS).map(|number| Player::new(cluster.now, number)));
         cluster.run_spaced(250, STEP);
         // Logins are answered together. After this, four players' ticks fall in each millisecond.
@@ -130,6 +133,15 @@ fn a_leader_that_stalls_says_so() {
     let mut watched = Watched::new(Saved::Memory);
     watched.suffer(|it| it.freeze(it.leader));
     watched.assert_knows(LateCause::Stalled);
+}
+
+#[test]
+fn an_ejected_server_says_why_for_as_long_as_it_is_ejected() {
+    let mut watched = Watched::with(Settings::default());
+    (0..4).for_each(|_| watched.suffer(|it| it.freeze(it.leader)));
+    let other = watched.cluster.servers[(watched.leader + 1) % 4].worker.as_ref().unwrap();
+    let gossiped = &other.status().servers[watched.leader];
+    assert_eq!((gossiped.ejected_for(), gossiped.punctuality()), (Some(LateCause::Stalled), None));
 }
 
 #[test]

@@ -35,10 +35,12 @@ async function refresh() {
   if (!response.ok) throw new Error((await response.json()).error);
   const now = { ...(await response.json()), at: performance.now() };
 
-  // A server forgets its failovers when it restarts, so keep those that others told of.
+  // A server forgets its failovers when it restarts, and each measures them a little differently.
+  // So the first record of one stands, unless a later one has more of its shards.
   const isSame = (a, b) => a.from === b.from && Math.abs(a.at_unix_ms - b.at_unix_ms) < SAME_FAILOVER_MS;
-  const older = failovers.filter((old) => !now.status.failovers.some((it) => isSame(it, old)));
-  failovers = [...older, ...now.status.failovers].sort((a, b) => b.at_unix_ms - a.at_unix_ms).slice(0, 8);
+  const news = now.status.failovers.filter((it) => !failovers.some((old) => isSame(it, old) && old.shards >= it.shards));
+  const older = failovers.filter((old) => !news.some((it) => isSame(it, old)));
+  failovers = [...older, ...news].sort((a, b) => b.at_unix_ms - a.at_unix_ms).slice(0, 8);
 
   if (history.push(rates(before, now)) > HISTORY) history.shift();
   before = now;

@@ -43,6 +43,8 @@ pub struct Figures {
     totals: BTreeMap<ServerId, Totals>,
     /// Of the servers that have players.
     punctuality: BTreeMap<ServerId, Judged>,
+    /// Of the ejected servers: the cause, and what it means.
+    ejections: BTreeMap<ServerId, (LateCause, &'static str)>,
     bounds_us: &'static [u64],
 }
 
@@ -84,7 +86,9 @@ pub async fn figures(State(hub): Shared, facts: Facts) -> Answer<Json<Figures>> 
         Some((server.member.id, Judged { on_time_share: punctuality.on_time_share(), breach }))
     };
     let punctuality = status.servers.iter().filter_map(judge).collect();
-    Ok(Json(Figures { status, totals, punctuality, bounds_us: &Durations::BOUNDS_US }))
+    let ejected = status.servers.iter().filter_map(|it| Some((it.member.id, it.ejected_for()?)));
+    let ejections = ejected.map(|(id, cause)| (id, (cause, cause.advice()))).collect();
+    Ok(Json(Figures { status, totals, punctuality, ejections, bounds_us: &Durations::BOUNDS_US }))
 }
 
 async fn scrape(hub: &Hub, server: ServerId) -> Option<(ServerId, Totals)> {

@@ -29,13 +29,16 @@ function sessions(server, shards) {
 
 function serverRates(server, before, now) {
   const shards = now.status.shards.filter((shard) => shard.leader?.server === server.id);
-  const live = server.loads.filter((load) => load.condition !== 'down');
+  const fit = server.loads.filter((load) => load.condition === 'fit');
+  // Gossip takes over a second to miss a server, and has its last figures meanwhile.
+  const answers = server.id in now.totals;
   const row = {
     ...server,
-    ...now.punctuality[server.id],
-    condition: server.loads.find((load) => load.condition !== 'fit')?.condition ?? 'fit',
+    ...(answers && now.punctuality[server.id]),
+    ejection: now.ejections[server.id],
+    condition: server.loads.find((load) => load.condition !== 'fit')?.condition ?? (answers ? 'fit' : 'not_answering'),
     sessions: sessions(server, shards),
-    session_limit: sum(live, (load) => load.session_limit),
+    session_limit: sum(answers ? fit : [], (load) => load.session_limit),
     shards,
   };
   const [old, fresh] = [before?.totals[server.id], now.totals[server.id]];
@@ -60,13 +63,14 @@ export function rates(before, now) {
   const servers = now.status.servers.map((server) => serverRates(server, before, now));
   const total = (name) => (servers.some((it) => name in it) ? sum(servers, (it) => it[name]) : undefined);
   const held = [...now.bounds_us, Infinity].map((_, index) => sum(servers, (it) => it.held?.[index]));
-  const judged = servers.filter((it) => 'on_time_share' in it);
+  const judged = servers.filter((it) => 'on_time_share' in it && it.sessions);
   const players = sum(judged, (it) => it.sessions);
   return {
     servers,
     edges: [...edges('Relay', 'relays', now.totals), ...edges('View server', 'views', now.totals)],
     onTime: players ? sum(judged, (it) => it.on_time_share * it.sessions) / players : undefined,
     late: judged.filter((it) => it.breach).sort((a, b) => a.on_time_share - b.on_time_share),
+    ejected: servers.filter((it) => it.ejection),
     ...Object.fromEntries(['sessions', 'session_limit', 'inputs', 'cores'].map((name) => [name, total(name)])),
     ...holds(held, now.bounds_us),
     fit: servers.filter((it) => it.condition === 'fit').length,

@@ -2,6 +2,8 @@
 
 /** A hold beyond half of the 20 ms for a whole reply is a warning. */
 const SLOW_MS = 10;
+/** The share on time is of so long. */
+const JUDGED_MS = 5000;
 
 export const $ = (id) => document.getElementById(id);
 
@@ -41,12 +43,14 @@ function plot(canvas, values) {
   pen.fill();
 }
 
-function showTiles(status, history) {
+function showTiles(status, history, [failover]) {
   const now = history.at(-1);
+  // No server counts the inputs of players who have no leader.
+  const pause = Date.now() - failover?.at_unix_ms < JUDGED_MS && `not counting a failover's pause of ${number(failover.paused_ms)} ms`;
   const tiles = [
     ['sessions', 'Sessions', number(now.sessions), `of ${number(now.session_limit)} at most`, 'info'],
     ['inputs', 'Inputs a second', number(now.inputs), `on ${number(now.cores, 2)} cores`, 'info'],
-    ['onTime', 'Inputs on time', percent(now.onTime), `${plural(now.late.length, 'server')} under 99%`, now.late.length ? 'warn' : 'good'],
+    ['onTime', 'Inputs on time', percent(now.onTime), pause || `${plural(now.late.length, 'server')} under 99%`, pause || now.late.length ? 'warn' : 'good'],
     ['p99', 'Reply hold, p99', ms(now.p99), `median ${ms(now.p50)}`, now.p99 > SLOW_MS ? 'warn' : 'info'],
     ['fit', 'Servers fit', number(now.fit), `of ${now.servers.length}`, now.fit < now.servers.length ? 'warn' : 'good'],
     ['exposed', 'Shards not protected', number(now.exposed), `of ${number(status.shards.length)}`, now.exposed ? 'warn' : 'good'],
@@ -59,13 +63,18 @@ function showTiles(status, history) {
   $('tiles').querySelectorAll('canvas').forEach((canvas, index) => plot(canvas, history.map((it) => it[tiles[index][0]])));
 }
 
+function onTime({ sessions, on_time_share, breach, ejection }) {
+  const [share, [cause] = []] = [percent(sessions ? on_time_share : undefined), (sessions && breach) || ejection];
+  return cause ? toned('warn', `${share} · ${cause}`) : share;
+}
+
 function serverRow(it) {
   const tone = { fit: 'good', draining: 'info', down: 'bad' }[it.condition] ?? 'warn';
   return row(
     [make('b', {}, `${it.id}`), make('small', {}, `${it.admin} · ${plural(it.loads.length, 'worker')}`)],
     it.zone || '–',
     toned(tone, `● ${it.condition.replaceAll('_', ' ')}`),
-    it.breach ? toned('warn', `${percent(it.on_time_share)} · ${it.breach[0]}`) : percent(it.on_time_share),
+    onTime(it),
     number(it.shards.length),
     number(it.sessions),
     gauge(it.sessions / it.session_limit),
@@ -101,7 +110,7 @@ function lateness([worst, ...others]) {
   return `server ${worst.id} is late for ${number(100 * (1 - worst.on_time_share), 1)}% of its inputs: ${worst.breach[1]}${rest}`;
 }
 
-function verdict(status, { fit, servers, late, edges }) {
+function verdict(status, { fit, servers, late, ejected: [ejected], edges }) {
   const count = (health) => status.shards.filter((shard) => shard.health.is === health).length;
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
@@ -112,6 +121,7 @@ function verdict(status, { fit, servers, late, edges }) {
   const silent = edges.find((it) => it.isSilent);
   const but = (trouble) => [`Every shard would survive a crash, but ${trouble}`, 'warn'];
   if (late.length) return but(lateness(late));
+  if (ejected) return but(`server ${ejected.id} is ejected for its late inputs: ${ejected.ejection[1]}`);
   if (silent) return but(`${silent.role.toLowerCase()} ${silent.address} has been silent for ${number(silent.silence)} s`);
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
   return ['Every shard would survive a crash', 'good'];
@@ -128,7 +138,7 @@ export function show(status, history, failovers) {
   Object.assign($('verdict'), { textContent, className });
   Object.assign(document.querySelector('main'), { hidden: false, className: '' });
   $('about').textContent = `${status.game} v${status.game_version} · as server ${status.seen_by} sees it${status.store.embedded ? ' · embedded store: one copy, not for production' : ''}`;
-  showTiles(status, history);
+  showTiles(status, history, failovers);
   $('servers').replaceChildren(...now.servers.map(serverRow));
   showShards(status, now.servers);
   const edge = (it) => row(it.role, it.address, it.isSilent ? toned('bad', `● silent for ${number(it.silence)} s`) : toned('good', '● up'));
