@@ -23,13 +23,17 @@ function showMessage() {
   if (message) [box.firstChild.textContent, box.lastChild.textContent] = message;
 }
 
-export function toast(title, detail = '') {
+/** It goes after some seconds, or as soon as it no longer `holds`. */
+export function toast(title, detail = '', holds = () => true) {
+  const endsAt = performance.now() + TOAST_MS;
   passing = [title, detail];
-  clearTimeout(passingTimer);
-  passingTimer = setTimeout(() => {
+  clearInterval(passingTimer);
+  passingTimer = setInterval(() => {
+    if (performance.now() < endsAt && holds()) return;
+    clearInterval(passingTimer);
     passing = undefined;
     showMessage();
-  }, TOAST_MS);
+  }, UPDATE_EVERY_MS);
   showMessage();
 }
 

@@ -52,8 +52,10 @@ async function watchShard(session, hud) {
       const { because } = isHeldUp() ? await backend.health(location.shard) : {};
       const detail = `Nothing that you do is saved: ${because}. \`surefoot status\` says how to go on.`;
       setTrouble('stall', because && `Shard ${location.shard}, which has your player, is stalled`, detail);
-    } catch {
-      // No server answers just now, and what was last said still stands.
+    } catch (error) {
+      // That is how `fetch` fails. If only the servers are silent, what was last said still stands.
+      const isStopped = error instanceof TypeError && isHeldUp();
+      if (isStopped) setTrouble('stall', 'The cluster does not answer', 'If `up` has stopped, start it again. This page then goes on by itself.');
     }
   }
 }

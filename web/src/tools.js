@@ -16,7 +16,8 @@ async function demandPlay(client) {
   for (const end = performance.now() + FAILOVER_MS; maySoonPlay() && performance.now() < end; ) await sleep(50);
   const { status } = client.latest;
   if (status === 'playing') return;
-  throw new Error(`You are not playing: the status is "${status}". ${maySoonPlay() ? 'Wait for a server' : 'Reload the page'}.`);
+  const error = new Error(`You are not playing: the status is "${status}". ${maySoonPlay() ? 'Wait for a server' : 'Reload the page'}.`);
+  throw Object.assign(error, { holds: () => client.latest.status !== 'playing' });
 }
 
 async function knock({ session, controls }) {
@@ -90,7 +91,7 @@ export function wireTools(game, isLocal) {
         await demandPlay(game.client);
         await act(game);
       } catch (error) {
-        toast('That did not work', error.message);
+        toast('That did not work', error.message, error.holds);
       }
       $(id).disabled = false;
     };

@@ -137,3 +137,35 @@ test('a page that stays open while its world is erased tells of the loss', async
   t.after(() => rmSync(world, { recursive: true }));
   await page.getByText('Progress lost', { exact: true }).waitFor({ timeout: 120_000 });
 });
+
+test('a page whose cluster has stopped says so, and takes that back once it plays again', async (t) => {
+  const page = await playing(t, await up(t));
+  const setLoss = (loss) => page.evaluate(async (loss) => (await import('./src/main.js')).client.degradeLink({ lagMs: 0, loss }), loss);
+  await setLoss(1);
+  await hasStatus(page, 'searching');
+  await page.route('**/location', (it) => it.abort());
+  await says(page, 'The cluster does not answer');
+  await page.unroute('**/location');
+  await page.keyboard.press('Digit4');
+  await says(page, 'You are not playing');
+  await setLoss(0);
+  await hasStatus(page, 'playing');
+  // By the page's own timers, which a busy machine delays alike.
+  await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 300)));
+  assert.doesNotMatch(await page.innerText('body'), /You are not playing|does not answer/);
+});
+
+test('no panel covers another, or leaves the window sideways', async (t) => {
+  const page = await playing(t, await up(t));
+  for (const [width, height] of [[390, 844], [800, 500], [1280, 720]]) {
+    await page.setViewportSize({ width, height });
+    const boxes = await page.evaluate(async () => {
+      (await import('./src/hud.js')).toast('Server 1 is dead. Server 2 took over', 'States paused for 300 ms, with 0 corrections. Server 1 restarts in a few seconds.');
+      return ['#network', '#tools', '#toast', 'footer p'].map((it) => ({ it, ...document.querySelector(it).getBoundingClientRect().toJSON() }));
+    });
+    for (const [at, a] of boxes.entries()) {
+      assert.ok(a.left >= 0 && a.right <= width && a.width > 200, `${a.it} at ${width}`);
+      for (const b of boxes.slice(0, at)) assert.ok(a.left >= b.right || b.left >= a.right || a.top >= b.bottom || b.top >= a.bottom, `${a.it} and ${b.it} at ${width}`);
+    }
+  }
+});

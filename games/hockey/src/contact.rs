@@ -29,6 +29,14 @@ pub(crate) struct Stance {
     unused: [u8; 2],
 }
 
+impl State {
+    /// The buttons that others see. A shove shows for as long as it acts, whatever is held.
+    pub fn shown_buttons(&self) -> u8 {
+        let shoves = Stance::of(self).shove_left > 0;
+        self.buttons & !Input::SHOVE | if shoves { Input::SHOVE } else { 0 }
+    }
+}
+
 impl Stance {
     pub fn of(state: &State) -> Stance {
         let State { heading, thrust, buttons, .. } = *state;
@@ -86,4 +94,20 @@ pub(crate) fn take_shoves(state: &mut State, near: &Near) {
             (state.hit_by_shove_of, state.reels_until) = (made_at, state.world.now() + REEL_TICKS);
         }
     }
+}
+
+#[test]
+fn only_a_shove_that_is_made_shows() {
+    use surefoot::{Game, SessionId};
+
+    let game = crate::Hockey::new(1);
+    let mut state = game.spawn(SessionId(1));
+    let mut shows_after = |ticks, buttons| {
+        (0..ticks).for_each(|_| game.step(&mut state, &Input::holding(buttons)));
+        game.appearance(&state)[2] & Input::SHOVE != 0
+    };
+    assert!(!shows_after(200, 0));
+    assert!(shows_after(1, Input::SHOVE) && shows_after(10, 0));
+    assert!(!shows_after(40, 0));
+    assert!(!shows_after(1, Input::SHOVE), "it is too soon after the last");
 }

@@ -215,7 +215,7 @@ impl Game for Hockey {
     }
 
     fn appearance(&self, state: &State) -> Appearance {
-        [0, state.heading, state.buttons, 0, 0, 0, 0, 0]
+        [0, state.heading, state.shown_buttons(), 0, 0, 0, 0, 0]
     }
 
     fn surroundings(&self) -> Option<SurroundingsLayout> {

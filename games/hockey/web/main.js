@@ -14,14 +14,37 @@ const session = (sessionStorage.session ??= 2 ** 32 + crypto.getRandomValues(new
 /** `up` stands in for a studio's backend. */
 async function post(action) {
   const response = await fetch(`play/${session}/${action}`, { method: 'POST' });
-  if (response.ok) return response.json();
-  $('status').textContent = (await response.json()).error;
-  if (response.status === 409) return alert($('status').textContent);
-  return new Promise((resolve) => setTimeout(() => resolve(post(action)), 500));
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response.json();
 }
 
-export const client = new Client({ ...FILES, ticket: () => post('ticket') });
-$('kill').onclick = () => post('kill-owner').finally(() => $('kill').blur());
+async function ticket() {
+  for (let hasWaited = false; ; hasWaited = true) {
+    try {
+      const given = await post('ticket');
+      if (hasWaited) $('news').value = '';
+      return given;
+    } catch (error) {
+      $('news').value = `Waiting for the cluster: ${error.message}`;
+      await new Promise((resolve) => setTimeout(resolve, 500));
+    }
+  }
+}
+
+export const client = new Client({ ...FILES, ticket });
+
+async function kill() {
+  if (!['playing', 'searching'].includes(client.latest.status)) throw new Error('this tab is not playing');
+  $('news').value = 'Killing your server…';
+  return `Killed server ${await post('kill-owner')}.`;
+}
+
+$('kill').onclick = async () => {
+  $('kill').blur();
+  $('kill').disabled = true;
+  $('news').value = await kill().catch((error) => `No server was killed: ${error.message}.`);
+  $('kill').disabled = false;
+};
 $('lag').onchange = () => {
   client.degradeLink({ lagMs: Number($('lag').value) });
   $('lag').blur();
@@ -34,7 +57,8 @@ function steer() {
   client.steer({ x, z, shove: keys.has('Space'), brace: keys.has('KeyB'), carry: keys.has('KeyC'), ride: keys.has('KeyR') });
 }
 onkeydown = (event) => {
-  if (/^(Arrow|Space)/.test(event.code) && event.target === document.body) event.preventDefault();
+  // These keys are the game's, even if the menu or the button has the focus.
+  if (/^(Arrow|Space)/.test(event.code)) event.preventDefault();
   steer(keys.add(event.code));
 };
 onkeyup = ({ code }) => steer(keys.delete(code));
@@ -74,9 +98,23 @@ function drawSkater({ position_m: [x, y, z], heading, braces, shoves, carries },
   if (shoves) circle('#d9534f66', radius * 2, 0.1);
 }
 
-function describe({ status, round_trip_ms, corrections = 0, marks = 0, mount }, inSight) {
+/** If every other skater is off the screen, points to the nearest. */
+function drawWayBack([x, , z], others) {
+  const ways = others.map(([, { position_m }]) => [position_m[0] - x, position_m[2] - z]);
+  const [nearest] = ways.sort((a, b) => Math.hypot(...a) - Math.hypot(...b));
+  const isShown = ([dx, dz]) => Math.max(Math.abs(dx) / width, Math.abs(dz) / height) * PIXELS_PER_METRE < 0.5;
+  if (!nearest || ways.some(isShown)) return;
+  const bearing = Math.atan2(nearest[1], nearest[0]);
+  pen.fillStyle = '#4a7fb5';
+  pen.beginPath();
+  for (const [turn, reach] of [[0, 3], [0.15, 2.2], [-0.15, 2.2]]) pen.lineTo(x + reach * Math.cos(bearing + turn), z + reach * Math.sin(bearing + turn));
+  pen.fill();
+}
+
+function describe({ status, needs_update, progress_losses, round_trip_ms, corrections = 0, marks = 0, mount }, inSight) {
+  if (needs_update) return 'The cluster now runs other rules or another game: reload this page.';
   const trip = round_trip_ms ? `${round_trip_ms.toFixed(0)} ms round trip` : '';
-  const parts = [status, trip, `${inSight} in sight`, `${corrections} corrections`, `${marks} marked steps`, mount && 'riding'];
+  const parts = [status, trip, `${inSight} in sight`, `${corrections} corrections`, `${marks} marked steps`, mount && 'riding', progress_losses && 'saved progress was lost'];
   return parts.filter(Boolean).join(' · ');
 }
 
@@ -91,6 +129,7 @@ requestAnimationFrame(function frame() {
     const skaters = others.map(([id, pose]) => [pose, touched.has(id) ? '#d9534f' : '#4a7fb5']);
     skaters.push([predicted, '#f0a818']);
     for (const [pose, colour] of skaters.sort(([a], [b]) => a.position_m[1] - b.position_m[1])) drawSkater(pose, colour);
+    drawWayBack(predicted.position_m, others);
   }
   $('status').textContent = describe(client.latest, others.length);
   requestAnimationFrame(frame);

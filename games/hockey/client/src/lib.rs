@@ -48,7 +48,7 @@ impl Page for HockeyPage {
     }
 
     fn pose(state: &State) -> Value {
-        look(state.heading, state.buttons)
+        look(state.heading, state.shown_buttons())
     }
 
     fn figure([_, heading, buttons, ..]: Appearance) -> Value {

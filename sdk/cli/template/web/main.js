@@ -10,19 +10,22 @@ const $ = (id) => document.getElementById(id);
 const session = (sessionStorage.session ??= 2 ** 32 + crypto.getRandomValues(new Uint32Array(1))[0]);
 
 /** `up` stands in for your backend, and takes a player's word for who it is. Yours needs logins. */
-async function askBackend(what) {
+async function askForTicket() {
   for (;;) {
-    const response = await fetch(`play/${session}/${what}`, { method: 'POST' });
+    const response = await fetch(`play/${session}/ticket`, { method: 'POST' });
     if (response.ok) return response.json();
-    const { error } = await response.json();
-    if (response.status === 409) return alert(error);
-    $('status').textContent = error;
+    $('status').textContent = (await response.json()).error;
     await new Promise((resolve) => setTimeout(resolve, 500));
   }
 }
 
-export const client = new Client({ ...FILES, ticket: () => askBackend('ticket') });
-$('kill').onclick = () => askBackend('kill-owner');
+export const client = new Client({ ...FILES, ticket: askForTicket });
+$('kill').onclick = async () => {
+  // With the focus, the button would take the game's keys for presses.
+  $('kill').blur();
+  const answer = await (await fetch(`play/${session}/kill-owner`, { method: 'POST' })).json();
+  $('killed').value = answer.error ? `No server was killed: ${answer.error}.` : `Killed server ${answer}.`;
+};
 
 const held = new Set();
 const axis = (plus, minus) => held.has(plus) - held.has(minus);
