@@ -24,7 +24,7 @@ Announcing changes no state, so the game's identity stays, and its stored data o
 
 ## What is left
 
-The guide now forbids both of these, and no server can see them:
+No server can see these two, which are open as [`event-wiped-unheard`](event-wiped-unheard.md):
 
 - An emit on a thread of the game's own, in a call that also resets the player, can be lost in silence.
 - So can one that rules in C forget to announce, in such a call, if they announce all their others.

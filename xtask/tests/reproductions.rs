@@ -8,6 +8,7 @@ use std::process::{Command, ExitCode};
 use libtest_mimic::{Arguments, Failed, Trial};
 use xshell::{Shell, cmd};
 
+const SCRIPTS: &str = "testing/reproductions";
 const TRIES: usize = 3;
 /// A script that runs for longer is ended, and has shown nothing.
 const TIME_LIMIT: &str = "15m";
@@ -84,7 +85,9 @@ fn page_of(script: &Path) -> PathBuf {
 
 fn trial(script: PathBuf) -> Trial {
     let bug = bug_of(&script);
-    Trial::test(bug.clone(), move || {
+    // With its folder, by which nextest gives it cores.
+    let name = script.strip_prefix(root().join(SCRIPTS)).unwrap().with_extension("");
+    Trial::test(name.display().to_string(), move || {
         let page = fs::read_to_string(page_of(&script))?;
         let is_mended = page.split("\n\n").nth(1).is_some_and(|it| it.starts_with("Mended"));
         if is_mended { expect_right(&script) } else { expect_bug(&bug, &script) }
@@ -92,7 +95,7 @@ fn trial(script: PathBuf) -> Trial {
 }
 
 fn main() -> ExitCode {
-    let files = ignore::Walk::new(root().join("testing/reproductions"));
+    let files = ignore::Walk::new(root().join(SCRIPTS));
     // The name of a module, such as the kit, cannot have a hyphen.
     let is_script =
         |it: &PathBuf| it.extension() == Some("py".as_ref()) && bug_of(it).contains('-');

@@ -350,6 +350,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bad-machine-regains-shards")]
+    fn among_noisy_machines_one_that_was_emptied_gets_players_only_in_steps_however_long_it_waits()
+    {
+        let mut rig = Rig::new();
+        rig.run(20, 0.05, |_| STOPPED);
+        assert!(rig.1.has_shed && rig.1.sessions == 0);
+        rig.run(1_300, 0.05, |_| WELL);
+        assert!(rig.1.has_shed, "bad-machine-regains-shards: it has proven nothing with players");
+    }
+
+    #[test]
     fn among_noisy_machines_one_that_is_mostly_behind_gives_half_at_once() {
         let mut rig = Rig::new();
         rig.run(30, 0.05, |_| BEHIND);

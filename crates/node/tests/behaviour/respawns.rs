@@ -178,3 +178,18 @@ fn a_respawn_in_c_that_cannot_be_told_from_no_event_is_reported_as_a_gap() {
     let page = events_after_a_crash(&mut cluster);
     assert_eq!((page.events.len(), page.dropped), (2, 2));
 }
+
+#[test]
+#[should_panic(expected = "event-wiped-unheard")]
+fn an_event_from_a_thread_of_the_games_own_is_not_lost_to_a_reset_in_the_same_call() {
+    let mut cluster = at_rest(|state, action| {
+        if action == RESPAWN {
+            let events = from_bytes_mut::<Events<u8, 2>>(&mut state[..10]);
+            std::thread::scope(|scope| _ = scope.spawn(|| events.emit(9)));
+            state[..10].fill(0);
+        }
+    });
+    cluster.ask(Request::Command { session: SessionId(0), key: 1, bytes: [RESPAWN; 16] });
+    let page = events_after_a_crash(&mut cluster);
+    assert_eq!(page.events.len() as u64 + page.dropped, 1, "event-wiped-unheard");
+}

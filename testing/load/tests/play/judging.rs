@@ -120,6 +120,17 @@ fn bursts_do_not_hide_a_throttles_losses() {
 }
 
 #[test]
+#[should_panic(expected = "stopped-time-called-dropped")]
+fn inputs_that_are_made_and_lost_in_a_deep_shortage_fail_the_run() {
+    let scenario = "duration_s = 20\n\
+        [fault]\nat_s = 2\nfor_s = 6\naction = 'throttle'\nresource = 'cpu'\nshare = 0.2\n";
+    let loses = |it: &Passing| (it.to_player || !during(it, 3.0, 7.0)).then_some(0);
+    let outcome = Rig::new(scenario).meddling(loses).play();
+    assert!(outcome.report.faults[0].inputs_dropped > 0);
+    assert!(outcome.broken().contains(&"T8"), "stopped-time-called-dropped");
+}
+
+#[test]
 fn a_late_generator_counts_against_the_run() {
     let outcome = Rig::new(STEADY).with(|rig| rig.generator_freezes_s = (3.0, 3.2)).play();
     assert!(outcome.broken().contains(&"T1"));
