@@ -16,6 +16,8 @@ pub(crate) struct Mirror {
     connected: AtomicBool,
     refuses_writes: AtomicBool,
     breaks: AtomicU64,
+    /// The latest counts of breaks, from and to, between which the store is known to have run on.
+    run_on: Mutex<(u64, u64)>,
     overdue_writes: AtomicU64,
     last_trouble: Mutex<Option<String>>,
 }
@@ -108,6 +110,18 @@ impl Mirror {
     /// Call it before anything that was read after the break is published.
     pub fn count_break(&self) {
         self.breaks.fetch_add(1, SeqCst);
+    }
+
+    pub fn has_run_on(&self, from: u64, to: u64) -> bool {
+        let (first, last) = *self.run_on.lock();
+        first <= from && from <= to && to == last
+    }
+
+    pub fn note_run_on(&self, from: u64, to: u64) {
+        let mut known = self.run_on.lock();
+        if to > known.1 || (to == known.1 && from < known.0) {
+            *known = (from, to);
+        }
     }
 
     pub fn overdue_writes(&self) -> u64 {

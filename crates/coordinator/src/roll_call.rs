@@ -3,11 +3,12 @@
 //! A restore ends every connection. So a server that starts, or whose connections have all broken,
 //! is in doubt, and posts a question. Its doubt ends on the word of one of these:
 //!
+//! - a connection from when it was last sure, which turns out to be open after all;
 //! - a server that is not in doubt, and so has been connected ever since it was sure;
 //! - every member, each of which remembers all that it has seen and has found that here;
 //! - an operator, who first moves every shard to a new era.
 //!
-//! The second is enough because the first write that a copy lacks, of those that anybody acted on,
+//! The members' word is enough because the first write that a copy lacks, of those that anybody acted on,
 //! was seen by a member that the copy lists: that member made it, or answered the server that did.
 //! That member's disk may have been put back too, so one that has restarted also asks the player store.
 //! A server that has left is not waited for, and returns as a new one joins.
@@ -137,6 +138,11 @@ impl RollCall {
     pub fn handle_break(&mut self, nonce: u64) {
         (self.question.nonce, self.is_sure) = (nonce, false);
         self.present.clear();
+    }
+
+    /// The very coordinator of which this process was last sure has run on through every break since.
+    pub fn handle_proof_of_no_restore(&mut self) {
+        self.become_sure();
     }
 
     /// Takes the latest comparison with the player store. Until the first, the store counts as agreeing.

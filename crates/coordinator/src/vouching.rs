@@ -116,6 +116,9 @@ impl Coordinator {
         let origin = Instant::now();
         while !self.is_given_up() {
             let mut state = self.lock(shared);
+            if self.kv.has_run_on(shared.vouched_at.load(SeqCst), state.breaks) {
+                state.roll_call.handle_proof_of_no_restore();
+            }
             if let Some(post) = state.roll_call.poll(origin.elapsed().into()) {
                 self.kv.write_before_break(state.breaks, post.into_write());
             }

@@ -145,6 +145,13 @@ impl Connection {
         self.call(RANGE, RangeRequest { key: self.range().0, ..RangeRequest::default() }).await
     }
 
+    pub async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
+        let key = format!("{}{key}", self.prefix).into_bytes();
+        let found: RangeResponse =
+            self.call(RANGE, RangeRequest { key, ..RangeRequest::default() }).await?;
+        Ok(found.kvs.first().and_then(|it| self.entry(it)))
+    }
+
     /// This connection, logged in as `other` is. Every member takes the same tokens.
     pub fn with_login_of(&self, other: &Connection) -> Connection {
         Connection { token: other.token.clone(), ..self.clone() }
@@ -235,6 +242,11 @@ impl Failure {
         self.0.code() == Code::Unauthenticated
             || self.0.message().contains("revision of auth store is old")
             || self.0.message().contains("user name is empty")
+    }
+
+    /// Whether the connection itself has failed. Neither etcd's own answers nor silence have a source.
+    pub fn is_of_transport(&self) -> bool {
+        std::error::Error::source(self).is_some()
     }
 
     /// Whether etcd has answered that it will not write: it is full or corrupt, the user may not, or

@@ -1,5 +1,9 @@
 //! The roll call on real etcd, through crashes, restarts and a restore.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -71,6 +75,67 @@ fn a_server_that_stays_connected_vouches_for_one_that_has_crashed() {
     etcd.signal(leader, Signal::KILL);
     servers[0].confirm_map(WORKER).unwrap();
     wait_until_vouched(&[start(&etcd.config(0), 3, false)]);
+}
+
+/// A way to etcd on which the connections that are open can be held up, as TCP's backoff does on a full link.
+#[derive(Default)]
+struct Link {
+    accepted: AtomicUsize,
+    /// So many of the first connections pass nothing for now.
+    held: AtomicUsize,
+}
+
+impl Link {
+    fn to(etcd: &EtcdCluster) -> (Arc<Link>, Config) {
+        let far = etcd.config(0).etcd[0].strip_prefix("http://").unwrap().to_owned();
+        let (link, listener) = (Arc::<Link>::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let config = Config::etcd([format!("http://{}", listener.local_addr().unwrap())]);
+        let ours = link.clone();
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let (link, far) = (ours.clone(), TcpStream::connect(&far).unwrap());
+                let nth = link.accepted.fetch_add(1, SeqCst);
+                std::thread::spawn(move || {
+                    std::thread::scope(|scope| {
+                        scope.spawn(|| link.pass(nth, &near, &far));
+                        link.pass(nth, &far, &near);
+                    });
+                });
+            }
+        });
+        (link, config)
+    }
+
+    fn pass(&self, nth: usize, mut from: &TcpStream, mut to: &TcpStream) {
+        let mut buffer = vec![0; 1 << 16];
+        to.set_nodelay(true).ok();
+        while let Ok(len @ 1..) = from.read(&mut buffer) {
+            while nth < self.held.load(SeqCst) {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            to.write_all(&buffer[..len]).ok();
+        }
+        to.shutdown(Shutdown::Both).ok();
+    }
+}
+
+#[test]
+fn a_connection_that_answers_long_after_a_break_vouches_although_a_server_has_crashed() {
+    let etcd = EtcdCluster::start(1);
+    let (link, config) = Link::to(&etcd);
+    let mut servers = found(&config, 2);
+    add_absent_member(&etcd.config(0), 3);
+    // The second break must not make it forget the connections from before the first.
+    for _ in 0..2 {
+        let accepted = link.accepted.load(SeqCst);
+        link.held.store(accepted, SeqCst);
+        wait_until("both dial again", || link.accepted.load(SeqCst) >= accepted + 2);
+        servers.iter().for_each(|it| wait_for_trouble(it, "old copy; server 3 has not answered"));
+    }
+    servers.push(start(&etcd.config(0), 3, false));
+    wait_for_trouble(&servers[0], "old copy; server 3 has crashed or lost a disk");
+    link.held.store(0, SeqCst);
+    wait_until_vouched(&servers);
 }
 
 /// The third server may have seen anything that the copy lacks.
