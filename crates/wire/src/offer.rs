@@ -9,7 +9,9 @@ use surefoot_game::{
 use crate::codec::{Reader, Rejected, Writer, unzigzag, without_trailing_zeros, zigzag};
 
 /// It shares a byte with the count of bodies.
-const HAS_FENCE: u8 = 0x80;
+const HAS_FENCE: u8 = 0x40;
+/// In its place on the disks of `04a29ea8`, whose fences had two bytes for each distance.
+const HAS_SHORT_FENCE: u8 = 0x80;
 /// It shares a number with the difference of times.
 const DATA_LENGTHS: u64 = 8;
 
@@ -92,14 +94,22 @@ fn read_from(reader: &mut Reader, base: &OfferedBody) -> Result<Offer, Rejected>
         base.session = bodies.last().map_or(SessionId(0), |it: &OfferedBody| it.session);
         bodies.push(read_body(reader, &base)?);
     }
-    let fence = (head >= HAS_FENCE).then(|| read_fence(reader)).transpose()?;
+    let fence = match head - head % HAS_FENCE {
+        0 => None,
+        HAS_FENCE => Some(read_fence(reader, |it| it.varint())?),
+        HAS_SHORT_FENCE => Some(read_fence(reader, |it| it.u16().map(u32::from))?),
+        _ => return Err(Rejected::Malformed),
+    };
     Ok(Offer { own, bodies, fence })
 }
 
-fn read_fence(reader: &mut Reader) -> Result<Fence, Rejected> {
-    let mut fence = Fence { furthest_mm: reader.varint()?, sides: [FenceSide::OPEN; 8] };
+fn read_fence(
+    reader: &mut Reader,
+    distance: impl Fn(&mut Reader) -> Result<u32, Rejected>,
+) -> Result<Fence, Rejected> {
+    let mut fence = Fence { furthest_mm: distance(reader)?, sides: [FenceSide::OPEN; 8] };
     for side in surefoot_game::ones(reader.u8()?.into()) {
-        fence.sides[side] = FenceSide { clear_mm: reader.varint()?, recedes_mm: reader.u8()? };
+        fence.sides[side] = FenceSide { clear_mm: distance(reader)?, recedes_mm: reader.u8()? };
     }
     Ok(fence)
 }
