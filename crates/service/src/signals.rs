@@ -43,6 +43,11 @@ pub fn exit_with(code: u8) {
     *EXIT_CODE.lock().expect("nothing panics under this lock") = Some(code);
 }
 
+/// Whether a [`Stop`] has ever been given a request.
+pub fn was_stop_requested() -> bool {
+    *REQUESTS.borrow() > 0
+}
+
 fn act_on(signal: i32) {
     if signal == Signal::SIGHUP as i32 {
         crate::reload::reread_now();

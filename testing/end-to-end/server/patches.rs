@@ -1,6 +1,7 @@
 //! `stage` and `patch`, as an operator meets them. The lab's tests patch under load and through faults.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use skyreach_bin::next::Next;
@@ -276,4 +277,34 @@ fn staging_needs_no_file_of_settings() {
         std::fs::read_dir(rig.file(dir)).unwrap().next().unwrap().unwrap().file_name()
     });
     assert_eq!(names[0], names[1]);
+}
+
+#[test]
+fn servers_that_are_told_to_stop_as_they_switch_still_seal_their_disks() {
+    let mut rig = saving_to_disk();
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    stage(&rig, NEXT);
+    let pids = [0, 1, 2].map(|server| rig.pid(server));
+    let logs = [0, 1, 2].map(|server| rig.file(&format!("server-{server}.log")));
+    std::thread::scope(|scope| {
+        for (pid, log) in pids.into_iter().zip(logs) {
+            scope.spawn(move || {
+                // The seal takes only milliseconds, so this looks far more often than `wait_until`.
+                let began = Instant::now();
+                while !std::fs::read_to_string(&log).unwrap().contains("a patch switches builds") {
+                    assert!(began.elapsed().as_secs() < 60, "it does not switch");
+                    std::thread::sleep(Duration::from_micros(100));
+                }
+                kill_process(pid, Signal::TERM).unwrap();
+            });
+        }
+        as_server(&rig, 0, NEXT, "patch --wait-s=10").ok();
+    });
+    for server in 0..3 {
+        let status = rig.wait(server);
+        assert!(matches!(status.code(), Some(0 | 4)), "{status}: {}", rig.log(server));
+    }
+    (0..3).for_each(|server| rig.start(server));
+    as_server(&rig, 0, NEXT, "patch").unwrap();
+    assert_migrated(&rig, &player);
 }

@@ -13,7 +13,7 @@ pub mod versions_file;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use surefoot_api::protocol::random;
 use surefoot_coordinator::{Coordinator, Record, Stage};
 use surefoot_game::{Loaded, Time};
@@ -185,7 +185,9 @@ fn serve_until_stopped(
 
     runtime.spawn(store_runs::keep_listed(hub.clone()));
     let _secrets = follow_secrets(hub.clone())?;
-    let outcome = runtime.block_on(async {
+    // `stop` ends with the wait for it. A signal must not end the process before its last seal either.
+    let until_sealed = Stop::in_good_order();
+    let mut outcome = runtime.block_on(async {
         let is_drained = serve(hub.clone(), api, &endings, stop).await?;
         if hub.config.retire_on_stop {
             shutdown::retire(hub, is_drained).await?;
@@ -202,6 +204,13 @@ fn serve_until_stopped(
         anyhow::Ok(())
     });
     let sealed = versions.seal();
+    if outcome.as_ref().is_err_and(|why| why.is::<Switched>()) {
+        signals::exit_with(PlayersLeftBehind::EXIT_CODE);
+        drop(until_sealed);
+        if signals::was_stop_requested() {
+            outcome = Err(PlayersLeftBehind.into());
+        }
+    }
     // Only these two endings tell an operator that the cluster can start again by itself.
     let is_orderly = outcome.as_ref().err().is_none_or(|why| why.is::<PlayersLeftBehind>());
     if is_orderly { sealed.and(outcome) } else { outcome }
@@ -229,7 +238,6 @@ async fn serve(
         () = endings.switched.notified() => {
             tracing::info!("stopping, because a patch switches builds");
             shutdown::seal_disks(&hub, Duration::ZERO).await?;
-            ensure!(!Stop::in_good_order().is_requested(), PlayersLeftBehind);
             Err(Switched.into())
         }
         () = endings.superseded.notified() => {
