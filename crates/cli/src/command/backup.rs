@@ -11,6 +11,7 @@ use clap::Args;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use reqwest::StatusCode;
 use surefoot_game::{Era, Identity, SessionId};
 use surefoot_wire::ShardId;
 
@@ -18,11 +19,11 @@ use super::backup_file::{Backup, Contents, Reader, World, Writer};
 use super::remote::settled_status;
 use super::restore_facts::Plan;
 use super::{backup_events, restore_players, say, show_progress};
-use crate::AdminClient;
 use crate::api::{
     AcceptLoss, Commands, Fact, FailedImport, LostCommand, Page, PastCommand, Player, Restore,
     RestoreStart, UnreadEvents,
 };
+use crate::{AdminClient, AdminError};
 
 /// Enough to hide the store's latency. More would only queue there, in front of logins.
 const REQUESTS_AT_ONCE: usize = 16;
@@ -127,7 +128,20 @@ pub fn backup(client: &AdminClient, file: &Path, skip_unreadable: bool) -> Resul
     };
     let events: Result<usize> =
         threads.install(|| status.shards.par_iter().map(|it| copy_events(it.id)).sum());
-    let events = events?;
+    let events = match events {
+        Err(why)
+            if matches!(
+                why.downcast_ref(),
+                Some(AdminError::Refused(StatusCode::NOT_FOUND, _))
+            ) =>
+        {
+            say(
+                "Servers of release 0.7 export no events, so the backup has none. Have your backend read them.",
+            )?;
+            0
+        }
+        counted => counted?,
+    };
     writer.finish()?;
     say(&format!("Wrote {} players to {}.", players.into_inner(), file.display()))?;
     match events {

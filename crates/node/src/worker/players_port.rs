@@ -19,6 +19,7 @@ use crate::worker::{PlayerPacket, Worker};
 const ROUTES_PER_QUERY: usize = 512;
 /// The most packets that the worker is given at once. It visits each shard once for each batch.
 const BATCH_PACKETS: usize = 1_024;
+const REPORT_EVERY: Duration = Duration::from_secs(60);
 
 /// A relay or a view server that has been silent for this long is taken to have been removed.
 pub const MISSED_FOR: Duration = Duration::from_secs(600);
@@ -33,6 +34,8 @@ pub struct PlayersPort {
     bundles_opened: u64,
     /// When each machine with a relay last asked for the map, which every relay does all the time.
     relays: BTreeMap<IpAddr, Time>,
+    /// When the log was last told of a relay that cannot be read.
+    reported_at: Option<Time>,
 }
 
 impl PlayersPort {
@@ -46,6 +49,7 @@ impl PlayersPort {
             entropy,
             bundles_opened: 0,
             relays: BTreeMap::new(),
+            reported_at: None,
         };
         port.set_keys(keys);
         port
@@ -135,9 +139,19 @@ impl PlayersPort {
             }
         }
         if let Some(query) = query {
-            self.answer(worker, (now, socket), &Query::read(query)?);
+            let query = Query::read(query).inspect_err(|_| self.report_unreadable(now, socket))?;
+            self.answer(worker, (now, socket), &query);
         }
         Ok(())
+    }
+
+    /// The bundle was authentic, so its sender is one of our relays. It gets no answer, and cannot tell why.
+    #[cold]
+    fn report_unreadable(&mut self, now: Time, relay: SocketAddr) {
+        if self.reported_at.is_none_or(|at| now - at >= REPORT_EVERY) {
+            self.reported_at = Some(now);
+            tracing::warn!(%relay, "cannot read a relay that has the secret: upgrade it to this release");
+        }
     }
 
     /// Gives `worker` one datagram, and says whether that proves its sender to be at `from`. What it

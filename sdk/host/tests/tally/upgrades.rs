@@ -153,6 +153,22 @@ fn has_no_way_back_once_it_has_opened(commit: &str) {
     assert_eq!(wait_for(&world), before);
 }
 
+fn is_backed_up_by_the_new_command(commit: &str) {
+    let (mut world, new) = old_world(commit);
+    let before = live(&world, &world.first, "old");
+    let printed = world.cli(&new, "backup all.jsonl", 0);
+    let has_events = !printed.contains("export no events");
+    assert_eq!(has_events, commit != "5205a21d", "{printed}");
+    world.studio.crash();
+    for dir in ["coordinator", "store", "data-0", "data-1", "data-2", "data-3"] {
+        fs::remove_dir_all(world.studio.path(dir)).unwrap();
+    }
+    world.studio.serve(|| new.server());
+    world.cli(&new, "restore all.jsonl", 0);
+    assert_eq!(world.admin.player(PLAYER).unwrap().unwrap().state, before.state);
+    assert_eq!(world.admin.facts().unwrap()[0].hex, before.facts[0].hex);
+}
+
 fn admit(world: &mut World, build: &Build) {
     world.studio.settings.push(format!("admit_build={}", world.cli(build, "build", 0).trim()));
 }
@@ -178,6 +194,10 @@ fn refuses_the_disks_of_an_admitted_upgrade(commit: &str) {
     assert!(disks(&world) == sealed);
     world.studio.serve(|| new.server());
     assert_eq!(wait_for(&world), before);
+
+    // It is still admitted, but is no way back from the next patch.
+    world.patch(&world.build(&format!("{GAME} -DLEVEL=999")), &["--keep-closed"], 0);
+    assert!(world.patch(&world.first, &[], 1).contains("not staged"));
 }
 
 fn does_not_hear_a_server_of_this_release(commit: &str) {
@@ -199,6 +219,29 @@ fn does_not_hear_a_server_of_this_release(commit: &str) {
     assert!(new.player(PLAYER).is_err());
 }
 
+#[test]
+fn a_relay_of_5205a21d_is_named_in_the_log() {
+    let mut world = World::new();
+    let (old, log) = (Build::of_release(&world.studio, "5205a21d", GAME), world.studio.path("log"));
+    world.studio.restart(0, || {
+        let mut command = world.first.server();
+        command.stderr(fs::File::create(&log).unwrap());
+        command
+    });
+    let server = world.studio.client_of(1).status().unwrap().servers[0].member.workers[0].players;
+    let mut command = old.server();
+    world.studio.pointed(&mut command).args(["relay", "--stop-with-parent"]);
+    command.args(
+        [("servers", server.port()), ("players", 27_900), ("admin", 27_899)]
+            .map(|(flag, port)| format!("--{flag}={}:{port}", server.ip())),
+    );
+    let mut relay = command.spawn().unwrap();
+    wait_until("the server names it", || {
+        fs::read_to_string(&log).unwrap().contains("upgrade it to this release")
+    });
+    relay.kill().and_then(|()| relay.wait()).unwrap();
+}
+
 macro_rules! for_each_release {
     ($($test:ident),* $(,)?) => {
         mod from_04a29ea8 {
@@ -217,6 +260,7 @@ for_each_release!(
     goes_back_from_servers_that_have_stopped,
     upgrades_a_game_that_has_had_no_fact,
     has_no_way_back_once_it_has_opened,
+    is_backed_up_by_the_new_command,
     refuses_the_disks_of_an_admitted_upgrade,
     does_not_hear_a_server_of_this_release,
 );

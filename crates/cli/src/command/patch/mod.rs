@@ -141,10 +141,12 @@ impl Stage {
         config.cluster.world_seed = world_seed.unwrap_or(config.cluster.world_seed);
         let candidate = Candidate::<G>::load(&config)?;
         candidate.stage(&config)?;
+        // `deploy/kubernetes/patch` reads the seed here, for the view servers.
         say(&format!(
-            "Staged {} in {}.",
+            "Staged {} in {}, with world_seed {}.",
             candidate.release.name(),
-            Staging::of(&config).0.display()
+            Staging::of(&config).0.display(),
+            config.cluster.world_seed
         ))
     }
 }
