@@ -95,5 +95,4 @@ Two servers once exited with 4 when six were stopped while etcd was frozen. A re
 - Shards of [players with thousands of commands](bugs/large-snapshot.md#what-is-left): late replies at each checkpoint with `saved = "disk"`, and a slow repair on a busy worker. Their import made passes of up to 58 ms.
 - More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
 - A player's time after most clocks were ahead.
-- By reading, a restore can run `position` on a player who comes in quarantine, if the row is written [before the quarantine is recorded](bugs/large-restore-ends-servers.md). If that call is what crashes, each such player ends a server.
 - The liveness probe of Kubernetes during a slow patch.

@@ -71,6 +71,8 @@ pub enum Request {
         /// Whether the leader may migrate that state at once, which pending commands of another
         /// version need. Otherwise those are lost, and the player is quarantined.
         may_migrate: bool,
+        /// Whether the game's code has failed on that state. The player is then held before it has it.
+        quarantined: bool,
         /// See [`Player::oldest_token_unix_ms`]. The player's own stays if it is later.
         oldest_token_unix_ms: u64,
     },

@@ -164,6 +164,7 @@ impl<G: Playtest> World<G> {
                     after,
                     since: None,
                     may_migrate: true,
+                    quarantined: false,
                     oldest_token_unix_ms: 0,
                     earlier_version: None,
                 },

@@ -55,6 +55,7 @@ pub(super) fn of_import<G: Game>(
         since,
         earlier_version,
         may_migrate: true,
+        quarantined,
         oldest_token_unix_ms,
     } = request
     else {
@@ -97,6 +98,7 @@ pub(super) fn of_import<G: Game>(
         since,
         earlier_version: None,
         may_migrate: true,
+        quarantined,
         oldest_token_unix_ms,
     };
     (session.has_pending_commands() || is_repeat).then_some(import)

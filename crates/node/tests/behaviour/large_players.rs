@@ -34,6 +34,7 @@ fn with_large_players(count: u64) -> Cluster {
             since,
             earlier_version,
             may_migrate: true,
+            quarantined: false,
             oldest_token_unix_ms: 0,
         };
         answer(&mut cluster, import);

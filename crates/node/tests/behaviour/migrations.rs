@@ -7,7 +7,7 @@ use surefoot_node::incident::{Call, Incident, ReportNumber};
 use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS, MIGRATION_PANICS_ON};
+use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS, MIGRATION_PANICS_ON, ON_POSITION};
 use crate::damage::answer;
 use crate::offline::read;
 use crate::patches::{command, export, migrated, patch};
@@ -39,6 +39,7 @@ fn begin_restore(cluster: &mut Cluster, backup: Player) -> Request {
         after,
         since: None,
         may_migrate: true,
+        quarantined: false,
         oldest_token_unix_ms: 0,
         earlier_version,
     }
@@ -152,6 +153,24 @@ fn the_row_of_an_import_that_might_not_be_migrated_is_written_without_a_migratio
         *may_migrate = false;
     }
     MIGRATION_PANICS_ON.set(Some(OFFLINE));
+    assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
+    (0..4).for_each(|_| cluster.run(250));
+    let held = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });
+    let Response::Incidents(held) = held else { panic!("{held:?}") };
+    assert!(matches!(&held[..], [it] if it.message.contains("backup")), "{held:?}");
+}
+
+#[test]
+fn the_row_of_a_player_who_is_restored_in_quarantine_is_written_without_its_position() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1, 3);
+    let mut backup = read(&mut cluster, OFFLINE);
+    backup.state[..4].copy_from_slice(b"fell");
+    let mut import = begin_restore(&mut cluster, backup);
+    if let Request::Import { quarantined, .. } = &mut import {
+        *quarantined = true;
+    }
+    ON_POSITION.set(|state| assert!(!state.starts_with(b"fell")));
     assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
     (0..4).for_each(|_| cluster.run(250));
     let held = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });

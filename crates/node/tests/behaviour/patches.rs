@@ -276,6 +276,7 @@ fn a_backup_of_an_earlier_version_is_migrated_once_however_often_it_is_imported(
         after,
         since: None,
         may_migrate: true,
+        quarantined: false,
         oldest_token_unix_ms: 0,
         earlier_version,
     };

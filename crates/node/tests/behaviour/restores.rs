@@ -38,6 +38,7 @@ fn import_of(backup: &admin::Player, after: Era) -> Request {
         after: Some(after),
         since: None,
         may_migrate: true,
+        quarantined: false,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     }
@@ -162,6 +163,7 @@ fn a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era() {
         Request::Delete { session: OFFLINE, key: 1 },
         Request::Import {
             may_migrate: true,
+            quarantined: false,
             oldest_token_unix_ms: 0,
             session: OFFLINE,
             tick: Tick(0),
@@ -428,6 +430,7 @@ fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_st
         after: None,
         since: None,
         may_migrate: true,
+        quarantined: false,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     };

@@ -318,6 +318,7 @@ fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
         commands,
         since: None,
         may_migrate: true,
+        quarantined: false,
         oldest_token_unix_ms: 0,
         earlier_version: None,
     };

@@ -484,6 +484,9 @@ fn alter<G: Game>(
             if revives {
                 serving.change(slot, Change::ProgressLost);
             }
+            if let &Request::Import { session, quarantined: true, .. } = request {
+                quarantine::hold_restored(serving, session, earlier_version.is_some());
+            }
             skips_tick.then(|| quarantine::follow_import(serving, request));
             kick::restore_oldest_token(serving, slot, request);
             let mut commands = commands.clone();

@@ -9,7 +9,6 @@ use surefoot_wire::join::{Dismissal, Stamp};
 use surefoot_wire::notice::Notice;
 
 use crate::admin::{Failure, Request};
-use crate::incident::{Call, Incident};
 use crate::serve::quarantine;
 use crate::serve::serving::Serving;
 use crate::serve::store::reads::Found;
@@ -65,8 +64,7 @@ pub(in crate::serve) fn restore<G: Game>(
 ) -> Result<(), Failure> {
     let session = serving.session_of(&found);
     let (id, has_later_login) = (session.id, session.oldest_token_unix_ms >= unix_ms);
-    // A backup does not say why. If it was for a migration that crashes, no read may run that again.
-    let call = if session.earlier_version().is_some() { Call::Migrate } else { Call::Step };
+    let is_unmigrated = session.earlier_version().is_some();
     if session.barred_before_unix_ms < unix_ms {
         let slot = serving.enter(found).ok_or(Failure::Busy)?;
         match has_later_login {
@@ -74,9 +72,8 @@ pub(in crate::serve) fn restore<G: Game>(
             false => dismiss_and_bar(serving, slot, unix_ms),
         }
     }
-    if is_quarantined && !serving.replica.sessions.quarantine.holds(id) {
-        let incident = Incident::refusal(id, quarantine::RESTORED);
-        quarantine::quarantine(serving, Incident { call, ..incident });
+    if is_quarantined {
+        quarantine::hold_restored(serving, id, is_unmigrated);
     }
     Ok(())
 }
