@@ -18,11 +18,11 @@ A server that `admit_build` lets into an open world first notes that in the coor
 
 ## Elsewhere
 
-A server of the old build still starts after such an upgrade, and stays cut off from the others.
+A server of the old build still started after such an upgrade: see [`old-build-drops-shard`](old-build-drops-shard.md). Since that mend, the disks tell in place of the coordinator.
 
 ## Tests
 
-`a_release_of_an_earlier_format_is_no_way_back_once_a_later_one_was_admitted`, in `sdk/host/tests/tally/patches.rs`.
+`refuses_the_disks_of_an_admitted_upgrade`, in `sdk/host/tests/tally/upgrades.rs`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ Writing only what the old build reads was no option: kicks' bars and the marks o
 
 ## Tests
 
-`a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened`, in `sdk/host/tests/tally/patches.rs`. CI lacks the old programs. With them, the tester's script was refused as described, and going back from `--keep-closed` worked.
+`has_no_way_back_once_it_has_opened`, in `sdk/host/tests/tally/upgrades.rs`, with later releases. With the programs of `9f52cbd2`, the tester's script was refused as described, and going back from `--keep-closed` worked.
 
 ## Cost
 

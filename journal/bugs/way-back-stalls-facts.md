@@ -14,12 +14,4 @@ By reading, shard 0 logs the head of the facts even while the world is closed, b
 
 ## Fix
 
-If the game has facts, a server never lists a release of an earlier format, so the old `patch` is refused before it changes anything. Its words are that the release "is not staged", as in [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md).
-
-## Tests
-
-`a_release_of_an_earlier_format_is_no_way_back_for_a_game_with_facts`, in `sdk/host/tests/tally/patches.rs`. CI lacks the old programs, so no test shows that a game without facts can still go back.
-
-## Cost
-
-Once its servers have switched, such a game can go back to 0.7 only by a backup. If the new servers do not answer, nobody is there to refuse, and that was not tried.
+At first, a server never listed a release of an earlier format if the game had facts, so the way back was refused. Now it works: see [`way-back-loses-shard`](way-back-loses-shard.md), which also has the tests and the cost.

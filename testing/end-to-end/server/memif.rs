@@ -63,6 +63,19 @@ fn a_server_is_ready_only_while_its_link_is_up_and_says_why_it_is_not() {
 }
 
 #[test]
+fn a_secret_with_which_the_server_could_not_start_again_is_not_taken() {
+    let mut rig = rig_on(&MemifLinks::new(1, 2, false).unwrap());
+    rig.start_all();
+    rig.secrets.memif_password = Some("x".repeat(24));
+    rig.write_secrets();
+    wait_until("it complains", || {
+        rig.log(0)
+            .lines()
+            .any(|it| it.contains("keeping the old secrets") && it.contains("23 bytes"))
+    });
+}
+
+#[test]
 fn a_bad_setting_of_the_link_is_named() {
     let rig = rig_on(&MemifLinks::new(1, 2, false).unwrap());
     for (setting, reason) in [
