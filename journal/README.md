@@ -9,6 +9,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Prediction and reconciliation](decisions/reconciliation.md) | How others do it, and how the client does | Partly superseded by [one-step-client](decisions/one-step-client.md) |
 | [Ticks and credit](decisions/ticks-and-credit.md) | A clock in the log stops speed hacks and hovering, across a failover | Partly superseded by [stopped-time](decisions/stopped-time.md) |
 | [Stopped time](decisions/stopped-time.md) | How a player hovered by logging in, a token from the future, and the way back from a long silence | Partly superseded by [search-in-rare-paths](decisions/search-in-rare-paths.md) |
+| [Confirmed dates](decisions/confirmed-dates.md) | Who judges a deadline when a machine was paused or the clocks fell, and how long a key must last | Current |
 | [What "saved" means](decisions/saved.md) | Memory against disk, and what each survives | Partly superseded by [one-rule](decisions/one-rule.md) |
 | [Takeover](decisions/takeover.md) | The owner, or every follower; why one disk is never proof | Partly superseded by [one-rule](decisions/one-rule.md) and [quorum](decisions/quorum.md) |
 | [One quorum](decisions/quorum.md) | Voters and learners, why a zone is one failure, and what four replicas would cost. [The tests that changed](test-reviews/zones.md) | Partly superseded by [four-replicas](decisions/four-replicas.md) |

@@ -59,7 +59,7 @@ The deadline is now a value of the task that serves the request (`server/src/hub
 
 ## What is left
 
-- Deadlines go by the agreed date. If most clocks are set back, a request can outlive its deadline by as much.
+- Deadlines go by the agreed date, which can stand still or fall. [A later decision](confirmed-dates.md) deals with both.
 - A server that has never had an agreed date takes a drain or a retirement whatever its deadline.
 - A request that a leader was handed in time may still wait there for the store. No later request for that player passes it, but a kick bars the tokens that are issued meanwhile.
 - An operator's word that has begun to act is finished, for up to 10 s.

@@ -315,6 +315,7 @@ impl From<&Commands> for CommandLog {
             crossings: commands.crossings.iter().map(crossing).collect(),
             erased: commands.erased.iter().flat_map(|it| &it.commands).map(past).collect(),
             last_unlisted_erased: commands.erased.as_ref().map_or(0, |it| it.last_unlisted),
+            hold: None,
         }
     }
 }

@@ -3,11 +3,13 @@
 use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use surefoot_api::EventsRequest;
 use surefoot_api::{AdminClient, ViewClient};
+use surefoot_game::SessionId;
 use surefoot_wire::Secret;
 
 const SECRET: Secret = Secret([7; 32]);
@@ -91,4 +93,29 @@ fn after_a_503_rewinds_turn_to_another_view_server_and_never_wait_for_a_dead_one
         assert!(started.elapsed() < Duration::from_secs(30), "it stays");
     }
     assert_eq!([ask(), ask()], [200, 200]);
+}
+
+/// A balancer answers the first try itself, and may deliver it until its deadline.
+#[test]
+fn a_refusal_that_leaves_no_record_is_returned_only_once_an_earlier_try_has_expired() {
+    let answering = |status: StatusCode, answer: Value| {
+        let time = get(async || Json(json!({"world_time": 1})));
+        serving(
+            Router::new().route("/v1/time", time).fallback(async move || (status, Json(answer))),
+        )
+    };
+    let client = |status, answer| {
+        let servers =
+            [answering(StatusCode::GATEWAY_TIMEOUT, Value::Null), answering(status, answer)];
+        AdminClient::new(&servers, &SECRET).unwrap().with_command_patience(Duration::from_secs(5))
+    };
+    let waits = |call: &dyn Fn() -> bool| {
+        let started = Instant::now();
+        assert!(call());
+        started.elapsed() > Duration::from_secs(5)
+    };
+    let full = client(StatusCode::CONFLICT, json!({"error": "its queue is full"}));
+    assert!(waits(&|| full.command(SessionId(7), "k", &[]).is_err()), "client-refusal-lands-late");
+    let cut_off = client(StatusCode::OK, json!([{"status": 200}, {"status": 503}]));
+    assert!(waits(&|| cut_off.commands(&[]).is_ok()), "client-refusal-lands-late");
 }

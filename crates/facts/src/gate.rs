@@ -45,6 +45,8 @@ pub(crate) struct Gate {
     /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
     /// so no worker must be the last to hold it.
     passed: Vec<Arc<Facts>>,
+    /// The same, for those that have only been forecast.
+    forecast: Vec<Arc<Facts>>,
 }
 
 impl Gate {
@@ -63,6 +65,18 @@ impl Gate {
 
     pub fn free_unused(&mut self) {
         self.passed.retain(|it| Arc::strong_count(it) > 1);
+        // These may have passed since, and the two lists must not keep each other's alive.
+        let has_passed = |it: &Arc<Facts>| self.passed.iter().any(|passed| Arc::ptr_eq(passed, it));
+        self.forecast.retain(|it| Arc::strong_count(it) > 1 && !has_passed(it));
+    }
+
+    /// The latest facts that are held back.
+    pub fn forecast(&mut self) -> Option<&Arc<Facts>> {
+        let facts = &self.waiting.back()?.facts;
+        if !self.forecast.last().is_some_and(|it| Arc::ptr_eq(it, facts)) {
+            self.forecast.push(facts.clone());
+        }
+        Some(facts)
     }
 
     /// When the oldest change that is held back was read.
@@ -108,6 +122,11 @@ impl Gate {
             _ => self.marked,
         };
         position.min(tip.position)
+    }
+
+    /// Whether the log with this tip is known to be confirmed whole. It need not be the one that waits here.
+    pub fn is_confirmed(&self, tip: Tip) -> bool {
+        tip.term == 0 || tip.term == self.confirmed.term && tip <= self.confirmed
     }
 
     /// The latest facts that are all confirmed, unless they have passed already.

@@ -3,11 +3,12 @@
 //! A term's changes are made in one run, and only on a log that has every earlier confirmed change. So
 //! a log whose tip has reached the confirmed one has them all.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join4};
 use futures::stream::{FuturesUnordered, StreamExt};
 use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::map::ServerId;
@@ -24,8 +25,10 @@ const HELD_WITHIN: Duration = Duration::from_millis(200);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A change is mostly marked as confirmed by the next reading of the store. Shard 0 is asked about one
 /// that is not, and after the longer time its writer is taken to have died.
-const UNMARKED_IS_ASKED_AFTER: Duration = Duration::from_millis(60);
+pub(crate) const UNMARKED_IS_ASKED_AFTER: Duration = Duration::from_millis(60);
 const UNMARKED_IS_ADOPTED_AFTER: Duration = Duration::from_millis(400);
+/// By the start, a shard 0 that is well has answered. By the end, it is stalled, and forecasts would be false.
+const FORECAST_WHILE: Range<Duration> = Duration::from_millis(100)..SHARD_ANSWERS_WITHIN;
 /// So many servers hold a change before it is confirmed. One more is asked, so that none is waited for.
 const HOLDERS: usize = 2;
 
@@ -41,9 +44,9 @@ impl<H: Host> Service<H> {
     /// Returns the head afterwards. Offers take turns, so that no answer overtakes a later one.
     pub(crate) async fn offer(&self, offer: FactsOffer) -> Result<FactsHead> {
         let answer = self.host.within(SHARD_ANSWERS_WITHIN, async {
-            let mut answered_at = self.head_answered_at.lock().await;
+            let _one_at_a_time = self.offering.lock().await;
             let head = self.host.offer(offer, SHARD_ANSWERS_WITHIN).await?;
-            (*self.head.lock(), *answered_at) = (head, self.host.now());
+            (*self.head.lock(), *self.head_answered_at.lock()) = (head, self.host.now());
             self.learn(head.confirmed);
             Some(head)
         });
@@ -64,7 +67,29 @@ impl<H: Host> Service<H> {
 
     /// It never returns.
     pub async fn follow_head(&self) {
-        join(self.keep_asking(), self.keep_confirming()).await;
+        join4(
+            self.keep_asking(),
+            self.keep_confirming(),
+            self.keep_noting(),
+            self.keep_forecasting(),
+        )
+        .await;
+    }
+
+    /// A failover of shard 0 takes longer than a change that is dated 500 ms ahead can spare. So while that
+    /// shard is silent, clients are told what waits for it, and predict no step that it would change.
+    async fn keep_forecasting(&self) {
+        loop {
+            self.host.sleep(POLL_EVERY).await;
+            let (answered_at, mut gate) = (*self.head_answered_at.lock(), self.gate.lock());
+            let Some(read_at) = gate.waits_since() else { continue };
+            // An answer from before this server asked about the change does not show that the shard is well.
+            let is_silent = answered_at < read_at + UNMARKED_IS_ASKED_AFTER
+                || self.host.now() - answered_at > FORECAST_WHILE.start;
+            if is_silent && FORECAST_WHILE.contains(&(self.host.now() - read_at)) {
+                gate.forecast().inspect(|it| self.host.forecast(it));
+            }
+        }
     }
 
     /// So no change stays in the store, where the backend can list it, and yet from the players.
@@ -92,14 +117,14 @@ impl<H: Host> Service<H> {
     async fn keep_asking(&self) {
         loop {
             self.host.sleep(ASK_EVERY).await;
-            let answered_at = *self.head_answered_at.lock().await;
+            let answered_at = *self.head_answered_at.lock();
             // Each answer adds to the shard's log, and a patch waits until no log grows.
             if self.host.now() - answered_at >= ASK_EVERY && self.host.check_open(None).is_ok() {
                 self.offer(FactsOffer::default()).await.ok();
             }
             let head = self.head();
             if head.term > 0 {
-                self.host.note(head.confirmed, false).await;
+                self.note(head.confirmed, false).await;
             }
         }
     }
@@ -107,7 +132,6 @@ impl<H: Host> Service<H> {
     /// Confirms every change up to `tip`. Changes that wait together share one round.
     pub(crate) async fn confirm(&self, tip: Tip) -> Answer<()> {
         let confirmed = self.host.within(CONFIRMED_WITHIN, async {
-            let _one_at_a_time = self.confirming.lock().await;
             loop {
                 let head = self.head();
                 if head.term > 0 && head.confirmed.term == tip.term && head.confirmed >= tip {
@@ -116,8 +140,9 @@ impl<H: Host> Service<H> {
                 } else if head.term != tip.term {
                     return Err(Refusal::unavailable("the store has restarted meanwhile"));
                 }
-                let confirmed =
-                    self.held().filter(|it| it.term == tip.term).unwrap_or(tip).max(tip);
+                let Some(round) = self.rounds.begin_or_await().await else { continue };
+                let latest = self.held().filter(|it| it.term == tip.term).unwrap_or(tip).max(tip);
+                let confirmed = round.aim(head.confirmed, latest);
                 let offer =
                     FactsOffer { in_term: head.term, head: FactsHead { confirmed, ..head } };
                 if !self.find_holders(confirmed, Message::Hold).await
@@ -170,7 +195,7 @@ impl<H: Host> Service<H> {
             Message::Ask => {}
             Message::Hold(tip) | Message::Rehearse(tip) => {
                 let again = matches!(message, Message::Rehearse(_));
-                let both = join(self.await_held(tip), self.host.note(tip, again));
+                let both = join(self.await_held(tip), self.note(tip, again));
                 if self.host.within(HELD_WITHIN, both).await != Some(((), true)) && again {
                     return Holds { noted: None, ..self.holds() };
                 }

@@ -15,7 +15,7 @@ use surefoot_types::store::Run;
 
 use crate::turns::Word;
 use crate::{
-    Answer, Append, ConfirmedFacts, Fence, Head, Loan, PAGE_RECORDS, Page, PassedOn, Record,
+    Answer, Append, Committed, ConfirmedFacts, Fence, Head, Loan, PAGE_RECORDS, Page, PassedOn,
 };
 
 /// What one server tells another, which gives it to [`Service::answer`](crate::Service::answer).
@@ -74,6 +74,8 @@ pub trait Host {
     async fn sleep(&self, span: Duration);
     /// The date that the servers agree on.
     async fn unix_ms(&self) -> Result<u64>;
+    /// The same, if another server bears it out after this call. Otherwise this one's clocks may have stood still.
+    async fn confirmed_unix_ms(&self) -> Option<u64>;
     /// When the backend gives up the request that the calling task serves.
     fn deadline_unix_ms(&self) -> Option<u64> {
         None
@@ -122,13 +124,14 @@ pub trait Host {
         &self,
         to: ServerId,
         change: PassedOn,
-    ) -> Result<Answer<Vec<Record>>, Unanswered>;
+    ) -> Result<Answer<Committed>, Unanswered>;
 
     /// Takes an offer to the leader of shard 0, and returns the head once that is committed.
     async fn offer(&self, offer: FactsOffer, patience: Duration) -> Option<FactsHead>;
     /// The latest tip on this server's disk. It is `None` if that disk may have lost one.
     fn noted(&self) -> Option<Tip>;
     /// Returns whether the disk has this tip or a later one. With `again`, it writes that in any case.
+    /// There is one call at a time, and it is never given up.
     async fn note(&self, tip: Tip, again: bool) -> bool;
 
     /// What the game makes of each fact of an earlier version. It blocks.
@@ -139,6 +142,8 @@ pub trait Host {
     ) -> Result<Vec<Result<Vec<u8>, String>>>;
     /// It rises whenever a stored fact that could not be migrated is worth another try.
     fn releases(&self) -> u64;
+    /// Has the workers warn clients of these facts, which are not confirmed.
+    fn forecast(&self, facts: &Arc<Facts>);
     /// Gives the workers these facts. They wait for their first, unless `None` says that only an operator can bring any.
     fn publish(&self, facts: Option<Arc<Facts>>);
 

@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt};
 use surefoot_game::Time;
+use surefoot_types::admin::CLOCK_SKEW;
 use surefoot_types::facts_head::{FactsHead, FactsOffer, Tip};
 use surefoot_types::store::Run;
 
@@ -15,7 +16,9 @@ use crate::loans::NEWS_WITHIN;
 use crate::markers::ACCEPTED_LOSS;
 use crate::service::{Change, Job, Outcome};
 use crate::turns::{POLL_EVERY, Racer};
-use crate::{Answer, Append, Edit, Host, Mirror, Page, Record, Refusal, Service, Value, receipts};
+use crate::{
+    Answer, Append, Edit, Head, Host, Mirror, Page, Record, Refusal, Service, Value, receipts,
+};
 
 /// So many edits end a batch.
 pub const BATCH: usize = 4_096;
@@ -89,11 +92,12 @@ impl Keeper {
 
     /// Returns whether the store could be used.
     async fn work(&mut self, facts: &Service<impl Host>, jobs: Vec<Job>) -> bool {
-        let (mut changes, mut reads) = (Vec::new(), Vec::new());
+        let (mut changes, mut reads, mut hurried) = (Vec::new(), Vec::new(), Vec::new());
         for job in jobs {
             match job {
                 Job::Change(change) => changes.push(change),
                 Job::Read(read) => reads.push(read),
+                Job::Hurry(done) => hurried.push(done),
             }
         }
         let mut outcome = self.synchronize(facts, &mut changes).await;
@@ -102,6 +106,7 @@ impl Keeper {
             if facts.owes_marker.swap(false, Relaxed) {
                 mark_confirmed(facts).await.ok();
             }
+            hurried.clear();
             outcome = self.check_primary(&facts.host, !reads.is_empty()).await;
         }
         let trouble = outcome.as_ref().err().map(|why| format!("{why:#}"));
@@ -114,11 +119,11 @@ impl Keeper {
         outcome.is_ok()
     }
 
-    /// Without the coordinator, this server would not hear that a primary which is cut off with it has
-    /// a successor. Only a commit shows that it has none.
+    /// A primary that was cut off or frozen with this server may have a successor, of which the coordinator's
+    /// news has yet to come. Only a commit shows that it has none.
     async fn check_primary(&mut self, host: &impl Host, is_asked: bool) -> Result<()> {
-        let is_due = is_asked || host.now() - self.primary_checked_at > CHECK_PRIMARY_EVERY;
-        if is_due && !host.reaches_coordinator() {
+        let is_due = host.now() - self.primary_checked_at > CHECK_PRIMARY_EVERY;
+        if is_asked || is_due && !host.reaches_coordinator() {
             host.confirm_reads().await?;
             self.primary_checked_at = host.now();
         }
@@ -218,13 +223,14 @@ impl Keeper {
         standing: Standing,
         began: Time,
     ) -> Result<()> {
-        let unix_ms = facts.host.unix_ms().await?;
-        // However long this thread then stalls, the commit fails if any later change has been made.
-        let is_late = |it: &mut Change| it.way.expires_unix_ms.is_some_and(|it| it < unix_ms);
-        for late in changes.extract_if(.., is_late) {
-            late.reply.send(Err(Refusal::unavailable("the change has waited too long"))).ok();
+        let (head, unix_ms) = (facts.look(Mirror::head), facts.host.unix_ms().await?);
+        // However long this machine then stalls, the commit fails if any later change has been made.
+        let today = refuse_late(&facts.host, changes, head, unix_ms).await;
+        let (append, verdicts) = draft(facts, changes, standing, today)?;
+        if append.expected != head {
+            // A loan has come meanwhile.
+            return Ok(());
         }
-        let (append, verdicts) = draft(facts, changes, standing, unix_ms)?;
         let (term, is_empty) = (standing.head().term, append.records.is_empty());
         let tip = match append.records.last() {
             Some((position, _)) => Some(Tip { term, position: *position }),
@@ -265,7 +271,7 @@ impl Keeper {
             let put = |first: u64| {
                 edits.into_iter().zip(first..).map(saved).filter(|it| it.value.is_some()).collect()
             };
-            reply.send(Ok(Outcome::Judged(verdict.map(put), tip.filter(|_| !is_idle)))).ok();
+            reply.send(Ok(Outcome::Judged((verdict.map(put), tip.filter(|_| !is_idle))))).ok();
         }
         Ok(())
     }
@@ -278,6 +284,25 @@ impl Standing {
             Standing::Believed(head) | Standing::Doubted(_, FactsOffer { head, .. }) => head,
         }
     }
+}
+
+/// Refuses the changes that could undo a later one in the log with this `head`, and returns the date.
+///
+/// The server's own date may have stood still. But positions are dates, so a log that ends well before a
+/// deadline has no change from after it. Any other needs the word of the peers, since it may also have been
+/// written while most clocks were ahead.
+async fn refuse_late(host: &impl Host, changes: &mut Vec<Change>, head: Head, unix_ms: u64) -> u64 {
+    let reached = head.position / 1_000 + CLOCK_SKEW.as_millis() as u64;
+    let is_before = |it: &Change, date| it.way.expires_unix_ms.is_some_and(|it| it < date);
+    let (mut today, mut latest) = (unix_ms, unix_ms);
+    if changes.iter().any(|it| is_before(it, reached)) {
+        let confirmed = host.confirmed_unix_ms().await;
+        (today, latest) = confirmed.map_or((today, today.max(reached)), |it| (it, it));
+    }
+    for late in changes.extract_if(.., |it| is_before(it, latest)) {
+        late.reply.send(Err(Refusal::unavailable("the change has waited too long"))).ok();
+    }
+    today
 }
 
 /// Players who were `shown` a change that has been given up go by no earlier position. And the last
@@ -421,12 +446,13 @@ fn draft(
     let verdicts = holding.draft(host, changes);
     let mut values = Vec::new();
     match standing {
-        Standing::Doubted(..) if verdicts.iter().any(Result::is_ok) => {
+        Standing::Doubted(..) if verdicts.iter().any(|it| matches!(it, Ok(None))) => {
             values.push((ACCEPTED_LOSS.into(), None));
         }
-        // Not even the term's marker is written, since that would end the doubt.
-        Standing::Doubted(..) => {
-            let refusals = verdicts.into_iter().map(|it| it.map(|_| 0)).collect();
+        // Not even the term's marker is written, since that would end the doubt. A repeat was for another loss.
+        Standing::Doubted(why, _) => {
+            let refusals =
+                verdicts.into_iter().map(|it| it.and(Err(Refusal::unavailable(why)))).collect();
             return Ok((holding.mirror().append(cluster, 0, 0, []), refusals));
         }
         Standing::Believed(_) => {

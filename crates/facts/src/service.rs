@@ -16,9 +16,12 @@ use surefoot_types::facts_head::{FactsHead, Tip};
 use surefoot_types::map::ServerId;
 
 use crate::gate::Gate;
+use crate::head::UNMARKED_IS_ASKED_AFTER;
 use crate::holding::Holding;
+use crate::notes::Notes;
+use crate::rounds::Rounds;
 use crate::turns::Turns;
-use crate::{Host, Keeper, Mirror, PassedOn, Record, Value};
+use crate::{Committed, Host, Keeper, Mirror, PassedOn, Record, Value};
 
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.
@@ -70,9 +73,11 @@ pub(crate) struct Way {
     pub expires_unix_ms: Option<u64>,
 }
 
+/// The verdict on a change, and the tip that must be confirmed before it is given.
+pub(crate) type Judged = (Answer<Vec<Record>>, Option<Tip>);
+
 pub(crate) enum Outcome {
-    /// The verdict, and the tip that must be confirmed before it is given.
-    Judged(Answer<Vec<Record>>, Option<Tip>),
+    Judged(Judged),
     PassOn(ServerId, Vec<Edit>),
 }
 
@@ -82,6 +87,8 @@ type Read = Box<dyn FnOnce(Result<&Mirror, &anyhow::Error>) + Send>;
 pub(crate) enum Job {
     Change(Change),
     Read(Read),
+    /// It only has the keeper catch up with the store, and is dropped then.
+    Hurry(oneshot::Sender<()>),
 }
 
 /// One server's facts. Its [`Keeper`], [`Service::keep_borrowing`] and [`Service::follow_head`] must run beside it.
@@ -98,8 +105,10 @@ pub struct Service<H> {
     /// The furthest position that this server's shards may have gone by.
     pub(crate) shown: AtomicU64,
     pub(crate) head: Mutex<FactsHead>,
-    pub(crate) head_answered_at: futures::lock::Mutex<Time>,
-    pub(crate) confirming: futures::lock::Mutex<()>,
+    pub(crate) head_answered_at: Mutex<Time>,
+    pub(crate) offering: futures::lock::Mutex<()>,
+    pub(crate) rounds: Rounds,
+    pub(crate) notes: Mutex<Notes>,
     /// Why the keeper's last attempt to catch up with the store has failed, if it has.
     pub(crate) trouble: Mutex<Option<String>>,
     pub(crate) borrowing: futures::lock::Mutex<()>,
@@ -110,8 +119,8 @@ impl<H: Host> Service<H> {
     /// It has no facts until the keeper has started.
     pub fn new(host: H, layout: SurroundingsLayout) -> (Service<H>, Keeper) {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
-        let (held, shown, head, head_answered_at, confirming) = Default::default();
-        let (borrowing, turns, gate, owes_marker) = Default::default();
+        let (held, shown, head, head_answered_at, rounds) = Default::default();
+        let (borrowing, turns, gate, owes_marker, notes, offering) = Default::default();
         let service = Service {
             host,
             jobs: jobs.into(),
@@ -122,7 +131,9 @@ impl<H: Host> Service<H> {
             shown,
             head,
             head_answered_at,
-            confirming,
+            offering,
+            rounds,
+            notes,
             trouble: Some("this server has yet to check the store".into()).into(),
             borrowing,
             turns,
@@ -136,10 +147,19 @@ impl<H: Host> Service<H> {
         self.submit(edits, Way { writer, expires_unix_ms, ..Way::default() }).await
     }
 
-    /// The same, as the writer.
-    pub async fn change_for_peer(&self, change: PassedOn) -> Answer<Vec<Record>> {
-        let expires_unix_ms = Some(change.expires_unix_ms);
-        self.submit(change.edits, Way { expires_unix_ms, ..Way::default() }).await
+    /// The same, as the writer. One round mostly confirms all that wait here. But this server may not reach
+    /// shard 0, so it soon leaves that to the one that was asked.
+    pub async fn change_for_peer(&self, change: PassedOn) -> Answer<Committed> {
+        let (edits, expires_unix_ms) = (change.edits, Some(change.expires_unix_ms));
+        let (verdict, mut tip) =
+            self.commit(edits, Way { expires_unix_ms, ..Way::default() }).await?;
+        if let Some(it) = tip
+            && let Some(Ok(())) = self.host.within(UNMARKED_IS_ASKED_AFTER, self.confirm(it)).await
+        {
+            self.await_marker(it).await;
+            tip = None;
+        }
+        Ok(Committed::new(verdict, tip))
     }
 
     /// Gives up whatever the store has lost, but only if the edits are made.
@@ -149,17 +169,25 @@ impl<H: Host> Service<H> {
     }
 
     async fn submit(&self, edits: Vec<Edit>, way: Way) -> Answer<Vec<Record>> {
+        let (verdict, tip) = self.commit(edits, way).await?;
+        if let Some(tip) = tip {
+            self.confirm(tip).await?;
+            self.await_marker(tip).await;
+        }
+        verdict
+    }
+
+    async fn commit(&self, edits: Vec<Edit>, way: Way) -> Answer<Judged> {
         match self.queue(|reply| Job::Change(Change { edits, way, reply })).await? {
-            Outcome::Judged(verdict, Some(tip)) => {
-                self.confirm(tip).await?;
-                // Without the marker, a crash of shard 0's leader just now would keep the change from the players.
-                if self.gate.lock().marked < tip.position {
-                    self.host.within(MARKED_WITHIN, self.read(|_| ())).await;
-                }
-                verdict
-            }
-            Outcome::Judged(verdict, None) => verdict,
+            Outcome::Judged(judged) => Ok(judged),
             Outcome::PassOn(writer, edits) => self.pass_on(writer, edits).await,
+        }
+    }
+
+    /// Without the marker, a crash of shard 0's leader just now would keep the change from the players.
+    async fn await_marker(&self, tip: Tip) {
+        if self.gate.lock().marked < tip.position {
+            self.host.within(MARKED_WITHIN, self.hurry()).await;
         }
     }
 
@@ -173,8 +201,25 @@ impl<H: Host> Service<H> {
         self.trouble.lock().clone()
     }
 
-    /// Looks at the facts, with every change that has been confirmed so far.
+    /// Looks at the facts, with every change that has been confirmed so far. The store may still lose any
+    /// other, so the answer waits until all that it shows is confirmed.
     pub async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Mirror) -> T + Send + 'static,
+    ) -> Answer<T> {
+        let (seen, tip) = self.read_store(|mirror| (look(mirror), mirror.tip())).await?;
+        if !self.gate.lock().is_confirmed(tip) {
+            self.confirm(tip).await?;
+        }
+        Ok(seen)
+    }
+
+    /// Fails unless the store has every confirmed change.
+    pub async fn check_store(&self) -> Answer<()> {
+        self.read_store(|_| ()).await
+    }
+
+    async fn read_store<T: Send + 'static>(
         &self,
         look: impl FnOnce(&Mirror) -> T + Send + 'static,
     ) -> Answer<T> {
@@ -209,7 +254,7 @@ impl<H: Host> Service<H> {
                     all.push(waiting);
                 }
             }
-            self.hurry();
+            drop(self.hurry());
             published.await.ok();
         }
     }
@@ -217,12 +262,15 @@ impl<H: Host> Service<H> {
     /// A shard's steps have gone by the facts at this position, so its next need the same or later ones.
     pub fn hurry_to(&self, position: u64) {
         if self.shown.fetch_max(position, Relaxed) < position {
-            self.hurry();
+            drop(self.hurry());
         }
     }
 
-    fn hurry(&self) {
-        self.jobs.lock().try_send(Job::Read(Box::new(|_| {}))).ok();
+    /// The keeper has caught up, or has failed to, when this ends.
+    fn hurry(&self) -> oneshot::Receiver<()> {
+        let (done, is_done) = oneshot::channel();
+        self.jobs.lock().try_send(Job::Hurry(done)).ok();
+        is_done
     }
 
     /// The first facts that the workers get must be at least this late, unless the store is believed.

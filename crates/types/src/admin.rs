@@ -135,6 +135,9 @@ pub enum Request {
     /// or a later one. If it `may_be_late`, it takes only those that are [in order](CarriedEvents::in_order).
     /// Gives [`Response::LeftOut`] either way.
     CarryEvents { shard: ShardId, era: Era, carried: Box<CarriedEvents>, may_be_late: bool },
+    /// Has the player remember the key of a command or a deletion for so many more ticks of play. It fails with
+    /// [`Failure::UnknownKey`] if that is forgotten already.
+    HoldKey { session: SessionId, key: u128, ticks: u64 },
 }
 
 /// What would do harm if a late copy of its request did it again.
@@ -245,7 +248,7 @@ pub enum Failure {
     /// The command was not taken. There is room again once the player has played on.
     #[error(
         "{MAX_PENDING_COMMANDS} commands are already waiting for this player's next step, or it has \
-         been sent twice as many within 15 s of play"
+         been sent twice as many within 15 s of play, or within the life of a long deadline"
     )]
     TooManyCommands,
     /// Its bytes stay as they are. An export stops before such a player, and can go on after it.
@@ -316,6 +319,7 @@ impl Request {
             | Request::Command { session, .. }
             | Request::ExpiringCommand { session, .. }
             | Request::Receipt { session, .. }
+            | Request::HoldKey { session, .. }
             | Request::Kick { session, .. }
             | Request::Bar { session, .. }
             | Request::GiveUpSteps { session }

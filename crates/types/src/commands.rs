@@ -32,6 +32,8 @@ pub const REMEMBERED_COMMANDS: usize = 64;
 /// So are those of the last minute of play, up to [`MAX_PENDING_COMMANDS`] of them. Otherwise a
 /// burst would push out keys whose requests are still being repeated.
 const RECENT_TICKS: u64 = 6_000;
+/// A request with a shorter life than this, less a player's credit and the skew of dates, needs no [`Hold`].
+pub const REMEMBERED_FOR: Duration = Duration::from_secs(55);
 /// A server repeats a command for no longer than this after a leader may first have taken it.
 pub const REPEAT_WITHIN: Duration = Duration::from_secs(10);
 /// No key is forgotten sooner. It allows for [`REPEAT_WITHIN`], a player's credit and a repeat's way.
@@ -65,6 +67,15 @@ impl Lineage {
     pub fn of(cluster_id: u64) -> Lineage {
         Lineage((cluster_id as u32).max(1))
     }
+}
+
+/// Keeps keys for longer than usual, because a request's late copy could be taken for so long.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hold {
+    /// It ends once the command with this number is no longer young.
+    pub number: u64,
+    /// Until then, every key is young for so many ticks of play.
+    pub ticks: u64,
 }
 
 /// All that is kept of one player's commands. Each list is oldest first, and is of idempotency
@@ -111,6 +122,9 @@ pub struct CommandLog {
     pub erased: Vec<(u128, Receipt)>,
     /// The number of the last one that `erased` has had to let go, or 0.
     pub last_unlisted_erased: u64,
+    /// The API and backups do not have it.
+    #[serde(skip)]
+    pub hold: Option<Hold>,
 }
 
 impl CommandLog {
@@ -205,7 +219,7 @@ impl CommandLog {
     /// For a player who leaves its era at `tick`. Afterwards, nothing shows for how long it has played
     /// since its last command, so an old burst would count as young, and leave no room.
     pub fn forget_old_burst(&mut self, tick: Tick) {
-        self.keep_keys(self.count_within(YOUNG_TICKS, tick).max(MAX_PENDING_COMMANDS), tick);
+        self.keep_keys(self.count_young(tick).max(MAX_PENDING_COMMANDS), tick);
     }
 
     fn note_own_era(&mut self, tick: Tick) {
@@ -357,7 +371,7 @@ impl CommandLog {
     /// Whether a player at `tick` can take one more command.
     pub fn has_room(&self, tick: Tick) -> bool {
         self.pending.len() < MAX_PENDING_COMMANDS
-            && self.pending.len() + self.count_within(YOUNG_TICKS, tick) < MAX_YOUNG_COMMANDS
+            && self.pending.len() + self.count_young(tick) < MAX_YOUNG_COMMANDS
     }
 
     /// Adds a command to those that wait.
@@ -383,9 +397,22 @@ impl CommandLog {
     /// Notes that every pending command has been applied at `tick`.
     pub fn note_applied(&mut self, tick: Tick) {
         self.list_as_applied(tick);
+        let first_young = self.next_number() - self.count_young(tick) as u64;
+        self.hold.take_if(|it| it.number < first_young);
         let recent = self.count_within(RECENT_TICKS, tick).min(MAX_PENDING_COMMANDS);
-        let count = recent.max(self.count_within(YOUNG_TICKS, tick));
+        let count = recent.max(self.count_young(tick));
         self.keep_keys(count.clamp(REMEMBERED_COMMANDS, MAX_APPLIED_KEYS), tick);
+    }
+
+    /// Keeps keys for as long as either this hold or the present one asks.
+    pub fn extend_hold(&mut self, Hold { number, ticks }: Hold) {
+        let hold = self.hold.get_or_insert_default();
+        *hold = Hold { number: hold.number.max(number), ticks: hold.ticks.max(ticks) };
+    }
+
+    /// How many applied commands' keys must not be forgotten yet.
+    fn count_young(&self, tick: Tick) -> usize {
+        self.count_within(self.hold.map_or(0, |it| it.ticks).max(YOUNG_TICKS), tick)
     }
 
     /// Adds the key of a deletion, which erases the state at `tick` and the commands that wait for it.

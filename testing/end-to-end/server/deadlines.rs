@@ -117,6 +117,55 @@ fn a_server_stops_trying_a_change_at_its_deadline() {
 }
 
 #[test]
+fn a_command_and_a_deletion_with_a_long_deadline_are_known_until_then() {
+    let (rig, bob, not_after) = (Rig::started(3), SessionId(8), Some(in_seconds(1_800)));
+    let (admin, command) = (rig.admin(0), json!(teleport("first", 0.0)));
+    let send_both = || {
+        crate::wait_until("both are saved", || {
+            ask(&rig, "POST players/7/commands", &command, not_after).0 == 200
+                && ask(&rig, "DELETE players/8?key=first", &Value::Null, not_after).0 == 204
+        })
+    };
+    send_both();
+    let _players = [ALICE, bob].map(|it| Player::playing(&admin, it));
+    // Over 64 commands, and over a minute of play.
+    let tick_of = |it| Some(admin.player(it).ok()??.tick);
+    let ends = [ALICE, bob]
+        .map(|it| (it, std::iter::repeat_with(|| tick_of(it)).flatten().next().unwrap() + 6_100));
+    let mut sent = 0;
+    let mut send_one = |to| {
+        sent += 1;
+        let command = teleport(&format!("later {sent}"), 0.0);
+        crate::wait_until("it is saved", || admin.send_command(to, &command).is_ok());
+    };
+    while ends.iter().any(|(it, end)| tick_of(*it) < Some(*end)) {
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    (0..70).flat_map(|_| [ALICE, bob]).for_each(&mut send_one);
+    let is_applied =
+        |it| admin.player(it).is_ok_and(|it| it.unwrap().commands.unwrap().pending.is_empty());
+    crate::wait_until("all are applied", || is_applied(ALICE) && is_applied(bob));
+    send_both();
+    assert!(admin.player(bob).unwrap().is_some(), "late-deletion-erases-player");
+    let receipt = ask(&rig, "POST players/7/commands", &command, not_after).1;
+    assert!(receipt.contains(r#""number":1,"#), "late-copy-outlives-key: {receipt}");
+}
+
+#[test]
+fn a_deadline_that_has_passed_stays_past_when_the_clocks_are_set_back() {
+    let mut rig = Rig::new(3);
+    let clock = [0, 1, 2].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();
+    let admin = rig.admin(0);
+    crate::wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    let passed = in_seconds(-1);
+    std::fs::write(&clock, "-200").unwrap();
+    let has_fallen = || admin.world_time().is_ok_and(|it| (it.0 as i64) < passed);
+    crate::wait_until("the date has fallen", has_fallen);
+    let (status, why) = ask(&rig, "POST players/7/kick", &Value::Null, Some(passed));
+    assert!(status == 503 && why.contains("set back"), "{status} {why}");
+}
+
+#[test]
 fn the_client_goes_by_the_clusters_time_and_not_its_own() {
     let mut rig = Rig::new(3);
     let clock = [0, 1, 2].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();

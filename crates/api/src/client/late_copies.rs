@@ -112,13 +112,24 @@ impl AdminClient {
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
         read: fn(Response) -> reqwest::Result<T>,
     ) -> Result<T, AdminError> {
+        self.change_with(method, path, finish, read, Result::is_ok)
+    }
+
+    /// The same. `is_recorded` says whether an outcome shows that the servers now know the key. Most refusals
+    /// leave no record, so an earlier try could still be taken.
+    pub(super) fn change_with<T>(
+        &self,
+        method: Method,
+        path: &str,
+        finish: impl Fn(RequestBuilder) -> RequestBuilder,
+        read: fn(Response) -> reqwest::Result<T>,
+        is_recorded: impl FnOnce(&Result<T, AdminError>) -> bool,
+    ) -> Result<T, AdminError> {
         let mut tries = Tries { client: self, expired_at: Instant::now() };
         let send = |_: &AdminClient, url: &str, request| tries.send(url, request);
         let outcome = self.try_each_server(method, path, finish, send, read);
-        match &outcome {
-            Ok(_) => {}
-            Err(AdminError::Refused(status, _)) if status.is_client_error() => {}
-            Err(_) => tries.outwait(),
+        if !is_recorded(&outcome) {
+            tries.outwait();
         }
         outcome
     }

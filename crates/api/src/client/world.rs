@@ -37,7 +37,13 @@ impl AdminClient {
             }
         }
         let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
-        self.change(Method::POST, "/v1/facts", finish, Response::json)
+        self.change_with(Method::POST, "/v1/facts", finish, Response::json, |outcome| {
+            use StatusCode as S;
+            matches!(
+                outcome,
+                Ok(_) | Err(AdminError::Refused(S::CONFLICT | S::PRECONDITION_FAILED, _))
+            )
+        })
     }
 
     /// Goes on with the store's facts, even if it has lost confirmed changes of them.
@@ -83,8 +89,18 @@ impl AdminClient {
     /// the client then asks another server.
     pub fn commands(&self, batch: &[BatchedCommand]) -> Result<Vec<CommandAnswer>, AdminError> {
         let finish = |it: RequestBuilder| it.json(batch).timeout(self.command_patience);
-        let answers: Vec<CommandAnswer> =
-            self.change(Method::POST, "/v1/commands", finish, Response::json)?;
+        let is_recorded =
+            |it: &CommandAnswer| it.status == StatusCode::OK || it.status == StatusCode::GONE;
+        let all_are_recorded = |outcome: &Result<Vec<_>, _>| {
+            outcome.as_ref().is_ok_and(|answers| answers.iter().all(is_recorded))
+        };
+        let answers = self.change_with(
+            Method::POST,
+            "/v1/commands",
+            finish,
+            Response::json,
+            all_are_recorded,
+        )?;
         if answers.iter().any(|it| it.status == StatusCode::SERVICE_UNAVAILABLE) {
             self.find_another_server();
         }

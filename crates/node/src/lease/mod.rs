@@ -77,6 +77,17 @@ impl LeaseRenewal {
         }
     }
 
+    /// Asks every member as soon as it may, unless a round that began at `since` or later is still young.
+    pub fn ask_since(&mut self, since: Time, now: Time, links: &mut Links, view: &ClusterView) {
+        let age = now - self.asked_at;
+        if (self.asked_at < since || age > PEERS_PATIENCE)
+            && age >= GAP_PER_QUESTION * self.questions
+        {
+            self.begin_round(now, view, usize::MAX);
+        }
+        self.send(usize::MAX, now, links);
+    }
+
     /// Sends this tick's share of the round's questions.
     pub fn send_due(&mut self, now: Time, links: &mut Links) {
         let share = (self.questions as usize).div_ceil(MOST_TICKS_PER_ROUND);

@@ -3,6 +3,9 @@
 //! A failover and a long round trip together take more than the 500 ms by which a fact is dated ahead.
 //! So meanwhile every replica tells each client what its next step will know. That confirms nothing:
 //! the client only waits for a state before it predicts a step that those facts would change.
+//!
+//! While shard 0 fails over, no change is confirmed in time either. So every leader then does the same
+//! with the facts that wait for it.
 
 use std::time::Duration;
 
@@ -11,7 +14,8 @@ use surefoot_game::{Game, SurroundingsLayout, Time};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::{Forecast, Notice};
 
-use crate::context::Context;
+use crate::context::{Context, Env};
+use crate::facts::Facts;
 use crate::game::surroundings::Briefing;
 use crate::incident::Call;
 use crate::io::outbox::Outbox;
@@ -28,6 +32,8 @@ const SEND_EVERY: Duration = Duration::from_millis(25);
 const CLIENTS_ARRIVE_WITHIN: Duration = Duration::from_millis(300);
 /// By then clients have stopped predicting.
 const LONGEST_PREDICTION: Duration = Duration::from_millis(2_400);
+/// The server tells of unconfirmed facts again and again, for as long as they are worth a forecast.
+const UNCONFIRMED_HOLD_FOR: Duration = Duration::from_millis(100);
 /// An update that is older, in ticks, has been committed and sent to its client.
 const SENT_WITHIN: u64 = 25;
 
@@ -39,12 +45,12 @@ pub(crate) struct Forecasts {
 }
 
 impl Forecasts {
-    fn are_due(&mut self, now: Time, is_leaderless: bool) -> bool {
+    fn are_due(&mut self, now: Time, is_leaderless: bool, has_news: bool) -> bool {
         self.leaderless.take_if(|(_, last)| now - *last > CLIENTS_ARRIVE_WITHIN);
         if is_leaderless {
             self.leaderless.get_or_insert((now, now)).1 = now;
         }
-        self.leaderless.is_some_and(|(first, _)| now - first < LONGEST_PREDICTION)
+        (has_news || self.leaderless.is_some_and(|(first, _)| now - first < LONGEST_PREDICTION))
             && self.timer.fire(now, SEND_EVERY)
     }
 
@@ -61,10 +67,11 @@ impl Forecasts {
         let (Some(set), Some(replica)) = (set, &mut core.replica) else { return };
         let is_leaderless =
             placement.claim.is_some() || cx.io.links.is_silent(now, set.leader, QUIET);
-        if !self.are_due(now, is_leaderless) {
+        let (facts_read, sessions) = (replica.sessions.facts_read, &mut replica.sessions);
+        let has_news = set.leader == cx.env.me && unconfirmed(&cx.env, facts_read).is_some();
+        if !self.are_due(now, is_leaderless, has_news) {
             return;
         }
-        let (facts_read, sessions) = (replica.sessions.facts_read, &mut replica.sessions);
         for slot in (0..sessions.slot_count()).map(|it| Slot(it as u16)) {
             if sessions.get(slot).is_some_and(|it| it.playing && !sessions.quarantine.holds(it.id))
             {
@@ -77,6 +84,12 @@ impl Forecasts {
     }
 }
 
+fn unconfirmed<G: Game>(env: &Env<G>, facts_read: u64) -> Option<&Facts> {
+    let (told_at, facts) = env.unconfirmed_facts.as_ref()?;
+    let confirmed = env.facts.as_ref().map_or(0, |it| it.position).max(facts_read);
+    (env.now - *told_at < UNCONFIRMED_HOLD_FOR && facts.position > confirmed).then_some(facts)
+}
+
 /// On a follower, the state has every update so far, but its position is up to 2 s old.
 fn forecast<G: Game>(
     cx: &mut Context<G>,
@@ -87,7 +100,7 @@ fn forecast<G: Game>(
 ) {
     let Some(connection) = session.connection else { return };
     let (env, tick, mut state) = (&cx.env, session.tick + 1, session.state);
-    let facts = env.facts_as_of(facts_read);
+    let facts = unconfirmed(env, facts_read).or(env.facts_as_of(facts_read));
     let briefing =
         Briefing { layout, tick, time: None, facts, is_arriving: false, is_slowed: false };
     let briefed =

@@ -1,4 +1,5 @@
 //! Periods, and the date that the servers agree on.
 
+mod falls;
 pub mod interval;
 pub mod wall_clock;

@@ -5,12 +5,14 @@
 //! clocks moves it. Before the first vote there is no date, and whatever needs one waits.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use surefoot_game::{Era, Time, WorldTime};
 use surefoot_wire::Claims;
 use surefoot_wire::join::Refusal;
 
+use super::falls::Falls;
 use crate::admin::CLOCK_SKEW;
 use crate::map::ServerId;
 
@@ -32,6 +34,8 @@ const LEAST_JUMP_MS: u64 = 600;
 const SLEW_MS: u64 = 1;
 /// After a greater rise the players' time has jumped too, so it does not make up for a later fall.
 const MOST_WANDER_MS: u64 = 50;
+/// A date that trails a peer's by more may have stood still. A change of facts that is passed on allows for this.
+const MOST_LAG_MS: u64 = 250;
 
 /// What a worker tells a peer of the time, in Unix milliseconds.
 #[derive(Clone, Copy)]
@@ -84,6 +88,9 @@ pub(crate) struct WallClock {
     fell_at: Option<Time>,
     /// How far the date has risen since it was lowest. A fall back from there is no drift.
     risen_ms: u64,
+    /// At the last vote that heard every server which was up, when the oldest of its questions was asked.
+    polled_at: Time,
+    falls: Falls,
 }
 
 impl WallClock {
@@ -98,6 +105,8 @@ impl WallClock {
             began_at: now,
             fell_at: None,
             risen_ms: 0,
+            polled_at: Time(0),
+            falls: Falls::default(),
         }
     }
 
@@ -106,7 +115,7 @@ impl WallClock {
         let before = std::mem::replace(&mut self.own, unix_ms.saturating_sub(now.millis()));
         let gained_ms = self.own.saturating_sub(before);
         if gained_ms >= LEAST_JUMP_MS {
-            *self = WallClock::new(now, unix_ms);
+            *self = WallClock { falls: self.falls, ..WallClock::new(now, unix_ms) };
         } else if before.saturating_sub(self.own) >= LEAST_JUMP_MS {
             self.fell_at = Some(now);
         }
@@ -193,7 +202,43 @@ impl WallClock {
             let (own, agreed) = (self.tell(now).own, self.unix_ms(now));
             tracing::warn!(own, agreed, "most servers disagree with this one's wall clock");
         }
+        if self.readings.len() + 1 >= up {
+            self.polled_at = self.readings.values().map(|it| it.asked_at).min().unwrap_or(now);
+        }
+        self.agreed.filter(|_| self.is_firm).inspect(|offset| self.falls.note_date(now, *offset));
         before.zip(self.agreed).map_or(Duration::ZERO, |(from, to)| self.drift(from, to))
+    }
+
+    /// The last moment at which the date is known not to have trailed the others'. A hypervisor's pause
+    /// stops every clock of its guest, so only the answers to a later question can show that there was none.
+    pub fn confirmed_at(&self, now: Time, Electorate { up, quorum, .. }: Electorate) -> Time {
+        let Some(date) = self.agreed else { return Time(0) };
+        // If most wall clocks are ahead, another server may have followed them already.
+        let bears_out = |it: &&Reading| {
+            self.offset_of(it, it.clocks.own) <= date + SKEW_MS
+                && it.clocks.firm.is_none_or(|firm| self.offset_of(it, firm) <= date + MOST_LAG_MS)
+        };
+        let theirs = self.readings.values().filter(bears_out).map(|it| it.asked_at);
+        let mut moments = Vec::from_iter(theirs.chain((self.own <= date + SKEW_MS).then_some(now)));
+        moments.sort_unstable();
+        let by_quorum = moments.into_iter().nth_back(quorum.min(up).saturating_sub(1));
+        by_quorum.unwrap_or_default().max(self.polled_at)
+    }
+
+    /// When the latest question that has had an answer was asked.
+    pub fn heard_at(&self) -> Time {
+        self.readings.values().map(|it| it.asked_at).max().unwrap_or_default()
+    }
+
+    /// See [`Falls::repeated`].
+    #[inline]
+    pub fn repeated(&self, now: Time) -> Option<RangeInclusive<u64>> {
+        self.falls.repeated(now)
+    }
+
+    /// Takes another server's answer to [`WallClock::repeated`], for a question of `asked_at`.
+    pub fn hear_of_fall(&mut self, now: Time, asked_at: Time, dates: RangeInclusive<u64>) {
+        self.falls.hear(now, asked_at, dates);
     }
 
     /// How much of a move of the offset is a slew to below where it has lately been.

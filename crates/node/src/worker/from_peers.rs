@@ -85,6 +85,13 @@ impl<G: Game> Worker<G> {
                 Frame::AskEras { asked_at } => {
                     let (sum, clocks) = (self.shards.era_sum(), cx.env.wall_clock.tell(cx.env.now));
                     cx.io.links.send(from, &Frame::Eras { asked_at, sum, clocks });
+                    if let Some(dates) = cx.env.wall_clock.repeated(cx.env.now) {
+                        let (from_unix_ms, to_unix_ms) = dates.into_inner();
+                        cx.io.links.send(from, &Frame::Fall { asked_at, from_unix_ms, to_unix_ms });
+                    }
+                }
+                Frame::Fall { asked_at, from_unix_ms, to_unix_ms } => {
+                    cx.env.wall_clock.hear_of_fall(cx.env.now, asked_at, from_unix_ms..=to_unix_ms);
                 }
                 Frame::Eras { asked_at, sum, clocks } => {
                     if from.worker.server != cx.env.me.worker.server {

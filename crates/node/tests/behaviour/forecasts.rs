@@ -55,13 +55,17 @@ impl Distant {
 
     /// The servers hear of a fact that takes effect in so many ticks.
     fn open_door(&mut self, ticks_ahead: u64) {
+        self.set_facts(self.door(ticks_ahead));
+    }
+
+    fn door(&self, ticks_ahead: u64) -> Facts {
         let (now, mut facts) = (self.cluster.now, Facts::default());
         let worker = self.cluster.servers.iter().find_map(|it| it.worker.as_ref()).unwrap();
         let mut fact = Fact { revision: 1, region: Region::EVERYWHERE, bytes: [0; _] };
         let time = surefoot_game::WorldTime::from_unix_ms(worker.unix_ms(now).unwrap());
         fact.bytes[..8].copy_from_slice(&(time + ticks_ahead).0.to_le_bytes());
         facts.insert(fact.into());
-        self.set_facts(facts);
+        facts
     }
 
     fn corrections(&mut self) -> u32 {
@@ -105,6 +109,30 @@ fn a_door_that_is_put_at_any_moment_of_a_failover_moves_nobody() {
 #[test]
 fn a_door_that_is_put_at_any_moment_of_a_handover_moves_nobody() {
     moves_nobody(|cluster| cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain());
+}
+
+/// Of the fact's 500 ms, 160 are gone when it is first forecast, and up to 400 when it is confirmed.
+#[test]
+fn a_door_that_waits_for_the_failover_of_shard_0_moves_nobody() {
+    for (confirmed_after, leader_dies) in
+        (10..=24).step_by(2).flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut it = Distant::new();
+        let mut door = it.door(50);
+        door.position = 1;
+        if leader_dies {
+            kill_leader(&mut it.cluster);
+        }
+        it.run(16);
+        for _ in 0..confirmed_after / 2 {
+            let now = it.cluster.now;
+            let workers = it.cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+            workers.for_each(|it| it.forecast_facts(now, Arc::new(door.clone())));
+            it.run(2);
+        }
+        it.set_facts(door);
+        assert_eq!(it.corrections(), 0, "it was confirmed after {confirmed_after} passes");
+    }
 }
 
 /// The clients wait for longer than the grace, and must catch up before fillers take those ticks.

@@ -421,3 +421,25 @@ fn an_expired_token_hides_no_kick_or_quarantine_of_a_player_who_has_left_memory(
     let expired = Status::Refused(surefoot_client::Refusal::Expired);
     assert_eq!(wakes_with_an_expired_token(|_| {}), expired);
 }
+
+/// Otherwise its server's tokens would call an account younger than a loss that has taken its moves.
+#[test]
+fn a_worker_that_has_missed_a_loss_does_not_claim_to_know_all_eras() {
+    let mut cluster = Cluster::playing();
+    let server = (cluster.leader() + 1) % SERVERS;
+    let knows_all_eras = |cluster: &mut Cluster| {
+        let since = cluster.now + Duration::from_millis(1);
+        for _ in 0..5 {
+            cluster.run(1);
+            cluster.servers[server].worker.as_mut().unwrap().ask_for_clocks(cluster.now, since);
+        }
+        let worker = cluster.servers[server].worker.as_ref().unwrap();
+        worker.date_confirmation(since).unwrap().knows_all_eras
+    };
+    assert!(knows_all_eras(&mut cluster));
+    cluster.lacks_coordinator[server] = true;
+    let (version, placement) = &cluster.placement;
+    cluster.placement = (surefoot_node::map::Version(version.0 + 1), placement.in_era(Era(1)));
+    cluster.run(1);
+    assert!(!knows_all_eras(&mut cluster));
+}

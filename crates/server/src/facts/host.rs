@@ -9,8 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use surefoot_facts::{
-    Answer, Append, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration, Page,
-    PassedOn, Record, Refusal, Unanswered,
+    Answer, Append, Committed, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration,
+    Page, PassedOn, Refusal, Unanswered,
 };
 use surefoot_game::Time;
 use surefoot_node::admin::{Request, Response};
@@ -97,6 +97,11 @@ impl Host for Server {
         self.hub.unix_ms().await.context(NO_DATE)
     }
 
+    async fn confirmed_unix_ms(&self) -> Option<u64> {
+        let (unix_ms, confirmation) = self.hub.confirmed_date().await?;
+        confirmation.has_witness.then_some(unix_ms)
+    }
+
     fn random(&self) -> usize {
         usize::from_le_bytes(surefoot_api::protocol::random())
     }
@@ -178,7 +183,7 @@ impl Host for Server {
         &self,
         to: ServerId,
         change: PassedOn,
-    ) -> Result<Answer<Vec<Record>>, Unanswered> {
+    ) -> Result<Answer<Committed>, Unanswered> {
         let has_left = Unanswered { why: "it has left".into(), may_arrive: false };
         let call = self.post(to, EDITS_PATH, &change).ok_or(has_left)?;
         let answer = async {
@@ -229,6 +234,10 @@ impl Host for Server {
 
     fn releases(&self) -> u64 {
         self.hub.translator.releases()
+    }
+
+    fn forecast(&self, facts: &Arc<Facts>) {
+        self.hub.workers.iter().for_each(|it| it.tell(Control::UnconfirmedFacts(facts.clone())));
     }
 
     fn publish(&self, facts: Option<Arc<Facts>>) {

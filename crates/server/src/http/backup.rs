@@ -160,7 +160,7 @@ pub async fn import_facts(
     check_bulk(facts.len())?;
     let service = service.get()?;
     let asked = facts.iter().map(|it| (it.name.clone(), Some(it.into()))).collect();
-    let mut all = receipt(&headers, &(may_crowd, &facts));
+    let mut all = receipt(&headers, &(may_crowd, &facts))?;
     all.extend(edits(&hub, asked).await?.into_iter().map(|it| Edit { may_crowd, ..it }));
     service.change(all).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -136,6 +136,7 @@ pub async fn drain(
     headers: HeaderMap,
 ) -> Answer<StatusCode> {
     if ServerId(id) == hub.me.id {
+        deadline::check_by_best_date(&hub).await?;
         hub.drain_for_good();
         return Ok(StatusCode::ACCEPTED);
     }
@@ -178,7 +179,7 @@ pub async fn retire(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCod
     } else if status.shards.iter().any(may_need_it) {
         return refuse("may have a copy that a shard still needs: see the status");
     }
-    deadline::check(&hub)?;
+    deadline::check_by_best_date(&hub).await?;
     tracing::warn!(id, "an operator is retiring a server");
     let retiring = tokio::task::spawn_blocking(move || hub.coordinator.retire(&server.member));
     match retiring.await.unwrap_or_else(|error| Err(error.into())) {

@@ -4,16 +4,18 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde_json::value::{RawValue, to_raw_value};
 use surefoot_api::protocol::read_json;
-use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
+use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId, TICK, WorldTime};
 use surefoot_node::admin::{Failure, Request, Response};
 
 use super::asking::check_bulk;
 use super::caller::Shared;
+use super::{keys, late_copies};
 use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
 use crate::game::parser::{Verdict, parse_apart};
 use crate::game::translator::Parsed;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
+use crate::hub::route::Outcome;
 
 /// The game's JSON stays text until the translator reads it. A batch of trees that one thread
 /// builds and another frees would not stay in the cache.
@@ -70,9 +72,11 @@ async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
         };
         prepared.push(verdict.and_then(|verdict| prepare(hub, command, verdict)));
     }
-    super::keys::check_remembered(hub)?;
+    keys::check_remembered(hub)?;
     let requests = Vec::from_iter(prepared.iter().flatten().map(|(request, _)| request.clone()));
-    let mut outcomes = hub.ask_while_answered(&requests).await.into_iter();
+    let mut outcomes = hub.ask_while_answered(&requests).await;
+    hold_keys(hub, &requests, &mut outcomes).await;
+    let mut outcomes = outcomes.into_iter();
     let mut conclude =
         |(_, unread): Prepared| match (outcomes.next().expect("each request has one"), unread) {
             (Ok(Response::Commanded(receipt, lineage)), _) => Ok((receipt, lineage).into()),
@@ -81,6 +85,31 @@ async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
             (Err(failure), _) => Err(failure.into()),
         };
     Ok(prepared.into_iter().map(|it| it.and_then(&mut conclude)).collect())
+}
+
+/// A command whose key could not be held counts as unanswered, so that its backend repeats it.
+async fn hold_keys(hub: &Hub, requests: &[Request], outcomes: &mut [Outcome]) {
+    let hold = |request: &Request| match *request {
+        Request::Command { session, key, .. } => keys::hold(hub, (session, key), u64::MAX),
+        Request::ExpiringCommand { session, key, expires, .. } => {
+            keys::hold(hub, (session, key), unix_ms_of(expires))
+        }
+        _ => None,
+    };
+    let taken = requests.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok());
+    let (holds, outcomes): (Vec<_>, Vec<_>) =
+        taken.filter_map(|(request, outcome)| Some((hold(request)?, outcome))).unzip();
+    if !holds.is_empty() {
+        for (held, outcome) in hub.ask_while_answered(&holds).await.into_iter().zip(outcomes) {
+            if held.is_err() {
+                *outcome = Err(Failure::Busy);
+            }
+        }
+    }
+}
+
+fn unix_ms_of(time: WorldTime) -> u64 {
+    time.0.saturating_mul(TICK.as_millis() as u64)
 }
 
 /// Has the game read the JSON of each command that has any.
@@ -119,6 +148,7 @@ fn prepare(hub: &Hub, asked: Unread, parsed: Option<Verdict>) -> Answer<Prepared
         return Err(Refusal::bad_request("`key` must not be empty"));
     }
     bytes[..size].copy_from_slice(&given[..size]);
+    asked.expires.iter().try_for_each(|it| late_copies::check_expiry(hub, unix_ms_of(*it)))?;
     let request = match asked.expires {
         Some(expires) => Request::ExpiringCommand { session, key, bytes, expires },
         None => Request::Command { session, key, bytes },

@@ -6,7 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use serde::Serialize;
-use surefoot_facts::{Edit, Head, Holds, Message, PassedOn, Record, Value, receipts};
+use surefoot_facts::{Committed, Edit, Head, Holds, Message, PassedOn, Value, receipts};
 use surefoot_game::Region;
 use surefoot_game::WorldTime;
 use utoipa::IntoParams;
@@ -32,8 +32,8 @@ pub(super) struct Key(
 /// The world's time.
 #[utoipa::path(get, path = "/v1/time", tag = "world", responses((status = 200, body = Now)))]
 pub async fn time(State(hub): Shared) -> Answer<Json<Now>> {
-    let world_time = WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?);
-    Ok(Json(Now { world_time }))
+    let (unix_ms, _) = hub.confirmed_date().await.ok_or_else(Refusal::no_date)?;
+    Ok(Json(Now { world_time: WorldTime::from_unix_ms(unix_ms) }))
 }
 
 /// The next 4,096 facts, in order of name. An empty page is the end.
@@ -64,7 +64,7 @@ pub async fn change_facts(
     headers: HeaderMap,
     Json(asked): Json<FactChanges>,
 ) -> Answer<Json<Vec<Fact>>> {
-    let (mut all, FactChanges { put, delete, accept_loss }) = (receipt(&headers, &asked), asked);
+    let (mut all, FactChanges { put, delete, accept_loss }) = (receipt(&headers, &asked)?, asked);
     check_bulk(put.len() + delete.len())?;
     if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
         return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
@@ -100,7 +100,7 @@ pub async fn put_fact(
     headers: HeaderMap,
     Json(asked): Json<FactRequest>,
 ) -> Answer<Json<Fact>> {
-    let (facts, mut all) = (service.get()?, receipt(&headers, &(&name, &asked)));
+    let (facts, mut all) = (service.get()?, receipt(&headers, &(&name, &asked))?);
     all.extend(edits(&hub, [(name, Some(asked))].into()).await?);
     let saved = facts.change(all).await?.remove(0);
     Ok(Json(shown(saved).expect("it was put")))
@@ -119,7 +119,7 @@ pub async fn delete_fact(
 ) -> Answer<StatusCode> {
     let facts = service.get()?;
     check_name(&name).map_err(Refusal::bad_request)?;
-    let mut all = receipt(&headers, &(&name, if_revision));
+    let mut all = receipt(&headers, &(&name, if_revision))?;
     all.push(Edit { name, value: None, if_revision, may_crowd: false });
     facts.change(all).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -135,7 +135,7 @@ pub async fn answer_peer(
 pub async fn passed_on(
     Extension(service): Facts,
     Json(it): Json<PassedOn>,
-) -> Answer<Json<Vec<Record>>> {
+) -> Answer<Json<Committed>> {
     if !it.edits.is_sorted_by(|first, next| first.name < next.name) {
         return Err(Refusal::bad_request("the edits must name each fact once, in order"));
     }
@@ -169,11 +169,11 @@ async fn encode_loan<T: Serialize>(
 }
 
 /// The edits with which a request begins: its receipt, if it has a key. Another request may have the same key.
-pub(super) fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
-    Vec::from_iter(headers.get(surefoot_api::protocol::KEY).map(|key| {
-        let text = serde_json::to_vec(&(key.as_bytes(), asked)).expect("it came as JSON");
+pub(super) fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Answer<Vec<Edit>> {
+    Ok(Vec::from_iter(super::keys::given(headers)?.map(|key| {
+        let text = serde_json::to_vec(&(key, asked)).expect("it came as JSON");
         receipts::receipt(blake3::hash(&text).as_bytes())
-    }))
+    })))
 }
 
 fn check_name(name: &str) -> Result<(), String> {
@@ -213,4 +213,17 @@ fn parse(game: &Calls, version: u32, asked: FactRequest) -> Result<Value, String
         _ => return Err("give either `fact`, or `hex` and perhaps its `game_version`".into()),
     };
     Ok(Value { region, game_version: asked.game_version.unwrap_or(version), bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_key_is_refused() {
+        let name = axum::http::HeaderName::from_static(surefoot_api::protocol::KEY);
+        let with = |key: &str| HeaderMap::from_iter([(name.clone(), key.parse().unwrap())]);
+        assert!(receipt(&with(""), &()).is_err_and(|it| it.0 == StatusCode::BAD_REQUEST));
+        assert!(receipt(&with("k"), &()).is_ok_and(|it| it.len() == 1));
+    }
 }

@@ -141,6 +141,12 @@ pub async fn enforce(
     .await
 }
 
+/// A command's expiry stands in for a deadline only if it is no further off than one may be.
+pub fn check_expiry(hub: &Hub, expires_unix_ms: u64) -> Answer<()> {
+    let is_far = hub.last_unix_ms().is_some_and(|today| expires_unix_ms > today + FURTHEST_MS);
+    if is_far && deadline::unix_ms().is_none() { Err(lacks_deadline()) } else { Ok(()) }
+}
+
 fn lacks_deadline() -> Refusal {
     Refusal::new(StatusCode::PRECONDITION_REQUIRED, format!("{LACKS_DEADLINE}. Give {DEADLINE}"))
 }

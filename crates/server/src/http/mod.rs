@@ -205,10 +205,10 @@ pub async fn decode_json(request: Request) -> Answer<Request> {
 
 async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
     let expires = headers.get(route::EXPIRES_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-    if expires.is_some() && hub.last_unix_ms() > expires {
-        return Err(Refusal::unavailable("the requests have been too long on their way"));
+    let forwarded_requests: Vec<_> = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
+    if !crate::hub::deadline::within(expires, hub.takes_in_time(&forwarded_requests)).await {
+        return Err(Refusal::unavailable("the requests may have been too long on their way"));
     }
-    let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
     let pieces = hub.run_forwarded_requests(forwarded_requests).map(|batch| {
         let frames: postcard::Result<Vec<_>> = batch.iter().map(postcard::to_stdvec_cobs).collect();
         frames.map(|it| it.concat())

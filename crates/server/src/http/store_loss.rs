@@ -80,7 +80,7 @@ fn cannot_tell(map: &Map, store: &Description, shard: ShardId) -> bool {
 /// How far the log of facts is confirmed, and why this server does not serve them, if it does not.
 async fn known_of_facts(service: &facts::Handle) -> (u64, Option<String>) {
     let Ok(facts) = service.get() else { return (0, None) };
-    let trouble = facts.read(|_| ()).await.err().map(|it| it.1);
+    let trouble = facts.check_store().await.err().map(|it| it.1);
     (facts.head().confirmed.position, trouble)
 }
 

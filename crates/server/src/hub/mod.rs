@@ -23,6 +23,7 @@ use parking_lot::RwLock;
 use reqwest::Method;
 use surefoot_api::protocol::Origin;
 use surefoot_coordinator::{Coordinator, OpenDoubt};
+use surefoot_node::DateConfirmation;
 use surefoot_node::map::{Cluster, Member, Peer, ReleaseMark, ServerId, Version};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, Status};
 use surefoot_wire::ShardId;
@@ -124,7 +125,14 @@ impl Hub {
         date.unix_ms()
     }
 
-    /// The same, or between two agreements what the last one would say by now. `None` until the first.
+    /// The same, once other servers have borne it out. That takes a few milliseconds, and only that shows
+    /// that no hypervisor had stopped this machine's clocks before this call.
+    pub async fn confirmed_date(&self) -> Option<(u64, DateConfirmation)> {
+        let confirmation = self.workers[0].confirm_date().await?;
+        Some((self.workers[0].date.unix_ms()?, confirmation))
+    }
+
+    /// The date, or between two agreements what the last one would say by now. `None` until the first.
     pub fn last_unix_ms(&self) -> Option<u64> {
         self.workers[0].date.last_unix_ms()
     }

@@ -1,7 +1,7 @@
 //! Takes requests to their shards' leaders, here or on another server, and follows a shard that
 //! changes hands. Every request is safe to repeat: commands carry their idempotency keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use surefoot_api::protocol::SLOWEST_BYTE;
-use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::admin::{Act, Failure, Request, Response};
 use surefoot_node::commands::REPEAT_WITHIN;
 use surefoot_node::map::{Peer, ServerId, Version};
 use surefoot_wire::ShardId;
@@ -197,6 +197,28 @@ impl Hub {
         deadline::has_passed(self) && requests.iter().any(can_be_too_late)
     }
 
+    /// Whether these requests may be given to this server's workers, by the task's deadline.
+    ///
+    /// A kick and a deletion bar tokens by their leader's date, which must not trail that of any token.
+    /// And without the coordinator, a leader that was paused still leads, and nobody else judges its requests.
+    pub async fn takes_in_time(&self, forwarded_requests: &[ForwardedRequest]) -> bool {
+        let is_alone = !self.coordinator.is_reachable();
+        let needs_date = |it: &Request| bars_tokens(it) || is_alone && can_be_too_late(it);
+        let needy = forwarded_requests.iter().filter(|(_, it)| needs_date(it));
+        let mut indexes = BTreeSet::from_iter(needy.map(|(index, _)| usize::from(*index)));
+        if !indexes.is_empty() {
+            // Deadlines go by the first worker's.
+            indexes.insert(0);
+            let workers = indexes.into_iter().filter_map(|it| self.workers.get(it));
+            // A leader that hears nobody could commit nothing either.
+            let confirmations = join_all(workers.map(|it| it.confirm_date())).await;
+            if !confirmations.iter().all(|it| it.is_some_and(|it| it.has_witness)) {
+                return false;
+            }
+        }
+        !(deadline::has_passed(self) && forwarded_requests.iter().any(|it| can_be_too_late(&it.1)))
+    }
+
     /// Asks this server's own workers, once. Gives the outcomes in batches, each with its request's place.
     pub fn run_forwarded_requests(
         &self,
@@ -288,6 +310,9 @@ impl Hub {
             }
         };
         if server == self.me.id {
+            if !self.takes_in_time(&forwarded_requests).await {
+                return;
+            }
             let mut batches = pin!(self.run_forwarded_requests(forwarded_requests));
             while let Some(batch) = batches.next().await {
                 batch.into_iter().for_each(&mut take);
@@ -367,6 +392,10 @@ fn has_key(request: &Request) -> bool {
             | Request::Delete { .. }
             | Request::Once { .. }
     )
+}
+
+fn bars_tokens(request: &Request) -> bool {
+    matches!(request, Request::Delete { .. } | Request::Once { act: Act::Kick { .. }, .. })
 }
 
 /// Whether a late copy could undo or repeat what has happened since.

@@ -1,12 +1,16 @@
 //! A worker's date, as the other threads read it.
 
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
-use surefoot_game::Time;
+use parking_lot::Mutex;
+use surefoot_game::{Game, Time};
 use surefoot_net::thread::BootInstant;
 use surefoot_node::admin::CLOCK_SKEW;
+use surefoot_node::{DateConfirmation, Worker};
+use tokio::sync::oneshot;
 
 const FREEZE_MS: u64 = CLOCK_SKEW.as_millis() as u64;
 /// With a server's own repeats, a request that has waited for longer could outlast its key.
@@ -28,6 +32,8 @@ pub struct SharedDate {
     last_freeze_ms: AtomicU64,
     clock_error_ms: AtomicI64,
     knows_clock_error: AtomicBool,
+    repeated: Mutex<Option<RangeInclusive<u64>>>,
+    has_repeated: AtomicBool,
 }
 
 impl SharedDate {
@@ -49,6 +55,19 @@ impl SharedDate {
             self.clock_error_ms.store(error_ms, Relaxed);
             self.knows_clock_error.store(true, Release);
         }
+    }
+
+    /// The worker takes the lock only after a fall.
+    pub(super) fn publish_repeated(&self, dates: Option<RangeInclusive<u64>>) {
+        if dates.is_some() || self.has_repeated.load(Relaxed) {
+            self.has_repeated.store(dates.is_some(), Relaxed);
+            *self.repeated.lock() = dates;
+        }
+    }
+
+    /// See [`surefoot_node::Worker::repeated_dates`].
+    pub fn repeated(&self) -> Option<RangeInclusive<u64>> {
+        self.repeated.lock().clone()
     }
 
     /// The latest [`surefoot_node::Worker::clock_error_ms`] that there has been.
@@ -86,5 +105,30 @@ impl SharedDate {
     fn run_on(&self, origin_unix_ms: &AtomicU64) -> Option<u64> {
         let origin_unix_ms = Some(origin_unix_ms.load(Relaxed)).filter(|it| *it > 0)?;
         Some(origin_unix_ms + self.origin.get()?.elapsed().as_millis() as u64)
+    }
+}
+
+/// Those who wait for the worker's date to be confirmed, each with the moment when it asked. The first is the oldest.
+#[derive(Default)]
+pub(super) struct Doubters(Vec<(Time, oneshot::Sender<DateConfirmation>)>);
+
+impl Doubters {
+    pub fn add(&mut self, now: Time, asker: oneshot::Sender<DateConfirmation>) {
+        self.0.push((now, asker));
+    }
+
+    pub fn ask<G: Game>(&self, worker: &mut Worker<G>, now: Time) {
+        self.0.last().inspect(|(since, _)| worker.ask_for_clocks(now, *since));
+    }
+
+    /// The date must have been published first.
+    pub fn answer<G: Game>(&mut self, worker: &Worker<G>) {
+        self.0.retain(|(_, asker)| !asker.is_closed());
+        while let Some(&(since, _)) = self.0.first()
+            && let Some(confirmation) = worker.date_confirmation(since)
+        {
+            let count = self.0.partition_point(|(at, _)| *at <= since);
+            self.0.drain(..count).for_each(|(_, asker)| _ = asker.send(confirmation));
+        }
     }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use surefoot_coordinator::Record;
-use surefoot_node::StatusSource;
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::facts::Facts;
 use surefoot_node::settings::Keys;
 use surefoot_node::status::Status;
+use surefoot_node::{DateConfirmation, StatusSource};
 use surefoot_wire::{Keyring, ShardId};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::timeout;
@@ -25,6 +25,8 @@ use super::tracer::Traces;
 const QUEUED_REQUESTS: usize = 4_096;
 /// A worker that takes longer than this to report is stuck.
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
+/// By then, servers that have just died count as down, and are not waited for.
+const CONFIRMED_WITHIN: Duration = Duration::from_millis(1_500);
 
 /// Boxed, because the queue takes the memory for all its places at once.
 pub(super) type Asked = Box<(Request, oneshot::Sender<Response>)>;
@@ -35,6 +37,7 @@ pub enum Control {
     /// The worker's own, and those of bundles.
     Keys(Keys, Option<Keyring>),
     Facts(Option<Arc<Facts>>),
+    UnconfirmedFacts(Arc<Facts>),
     /// Those that are being fed, each by IPv4 and by IPv6.
     ViewServers(Vec<[std::net::SocketAddr; 2]>),
     Offers(Vec<surefoot_game::Offer>),
@@ -47,6 +50,7 @@ pub enum Control {
     /// The worker stops after the first pass that leaves nobody behind, or after this long. It
     /// answers once the disk is synced and closed, with the last [`Report::left_behind`].
     Stop(Duration, oneshot::Sender<Result<Option<usize>>>),
+    ConfirmDate(oneshot::Sender<DateConfirmation>),
     Status(oneshot::Sender<StatusSource>),
     MaySeeStall(oneshot::Sender<bool>),
     LedShards(oneshot::Sender<Vec<ShardId>>),
@@ -110,6 +114,11 @@ impl Handle {
     pub async fn status(&self) -> Option<Status> {
         let source = timeout(REPORT_WITHIN, self.status.ask(|| self.query(Control::Status)));
         Some(source.await.ok()??.status())
+    }
+
+    /// Returns once [`Handle::date`] is known not to have trailed since this call, or gives up.
+    pub async fn confirm_date(&self) -> Option<DateConfirmation> {
+        timeout(CONFIRMED_WITHIN, self.query(Control::ConfirmDate)).await.ok()?.ok()
     }
 
     /// See [`surefoot_node::Worker::may_see_stall`].

@@ -6,7 +6,7 @@ use surefoot_game::{Era, Tick};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
-use super::{CommandLog, Crossing, Lineage, Receipt};
+use super::{CommandLog, Crossing, Hold, Lineage, Receipt};
 
 /// Says that a written log has a lineage and earlier receipts. Older builds wrote a count of
 /// pending commands in this place, which was always lower.
@@ -15,6 +15,8 @@ const HAS_LINEAGE: u64 = (1 << 14) - 1;
 const HAS_FINGERPRINTS: u64 = HAS_LINEAGE - 1;
 /// Says that it also has `crossings` and `erased`. Most logs have neither.
 const HAS_CROSSINGS: u64 = HAS_FINGERPRINTS - 1;
+/// Says that it also has a hold. Only long deadlines make one.
+const HAS_HOLD: u64 = HAS_CROSSINGS - 1;
 
 impl CommandLog {
     /// Appends `log` in its stored form.
@@ -32,8 +34,12 @@ impl CommandLog {
             out.put(&key.to_le_bytes());
             out.put(bytes);
         }
-        let has_crossings = !log.crossings.is_empty() || !log.erased.is_empty();
-        out.put_varint(if has_crossings { HAS_CROSSINGS } else { HAS_FINGERPRINTS });
+        let format = match log.hold {
+            Some(_) => HAS_HOLD,
+            None if log.crossings.is_empty() && log.erased.is_empty() => HAS_FINGERPRINTS,
+            None => HAS_CROSSINGS,
+        };
+        out.put_varint(format);
         out.put_varint(log.forgotten.len() as u64);
         for Receipt { tick, number } in &log.forgotten {
             out.put_varint(tick.0);
@@ -66,7 +72,7 @@ impl CommandLog {
         });
         out.put_list(&Vec::from_iter(&log.disputed), |out, era| out.put_varint(era.0));
         out.put_option(log.overflowed.as_ref(), |out, era| out.put_varint(era.0));
-        if has_crossings {
+        if format <= HAS_CROSSINGS {
             out.put_list(&log.crossings, |out, Crossing { first, count }| {
                 out.put_varint(first.tick.0);
                 out.put_varint(first.number);
@@ -78,6 +84,10 @@ impl CommandLog {
                 out.put_varint(*number);
             });
             out.put_varint(log.last_unlisted_erased);
+        }
+        if let Some(Hold { number, ticks }) = log.hold {
+            out.put_varint(number);
+            out.put_varint(ticks);
         }
     }
 
@@ -99,12 +109,12 @@ impl CommandLog {
             None => it.array().map(u128::from_le_bytes),
         };
         log.carried = reader.list(key)?;
-        if [HAS_LINEAGE, HAS_FINGERPRINTS, HAS_CROSSINGS].contains(&format) {
+        if (HAS_HOLD..=HAS_LINEAGE).contains(&format) {
             log.lineage = Lineage(reader.varint()?);
             log.earlier =
                 reader.list(|it| Ok((key(it)?, (receipt(it)?, Lineage(it.varint()?)))))?;
         }
-        if [HAS_FINGERPRINTS, HAS_CROSSINGS].contains(&format) {
+        if (HAS_HOLD..=HAS_FINGERPRINTS).contains(&format) {
             let era = |it: &mut Reader| it.varint().map(Era);
             (log.resent, log.salvaged) = (reader.list(key)?, reader.list(key)?);
             log.fingerprints = reader.list(|it| it.u64())?;
@@ -112,11 +122,14 @@ impl CommandLog {
             log.disputed.extend(reader.list(era)?);
             log.overflowed = reader.option(era)?;
         }
-        if format == HAS_CROSSINGS {
+        if (HAS_HOLD..=HAS_CROSSINGS).contains(&format) {
             log.crossings =
                 reader.list(|it| Ok(Crossing { first: receipt(it)?, count: it.varint()? }))?;
             log.erased = reader.list(|it| Ok((key(it)?, receipt(it)?)))?;
             log.last_unlisted_erased = reader.varint()?;
+        }
+        if format == HAS_HOLD {
+            log.hold = Some(Hold { number: reader.varint()?, ticks: reader.varint()? });
         }
         Ok(log)
     }

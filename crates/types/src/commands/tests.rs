@@ -281,3 +281,23 @@ fn a_salvaged_command_that_was_sent_again_takes_no_other_receipt_into_the_next_e
     }
     assert_eq!(log.outcomes().by_one_of_all(2, receipt, None), Outcome::Applied);
 }
+
+#[test]
+fn a_held_key_outlasts_any_burst_and_the_store_and_is_then_forgotten() {
+    let (mut log, hold) = (CommandLog::default(), Hold { number: 1, ticks: 18_000 });
+    log.push(0, [0; _], Era(0));
+    log.extend_hold(hold);
+    for tick in 1..=hold.ticks {
+        if log.has_room(Tick(tick - 1)) {
+            log.push(tick.into(), [0; _], Era(0));
+        }
+        log.note_applied(Tick(tick));
+    }
+    let mut bytes = Vec::new();
+    CommandLog::write(&mut bytes, &log);
+    let mut log = CommandLog::read(&mut surefoot_wire::codec::Reader::new(&bytes)).unwrap();
+    assert!(log.receipt(0, Tick(hold.ticks)).is_some() && log.hold == Some(hold));
+
+    log.note_applied(Tick(hold.ticks + 2));
+    assert!(log.hold.is_none() && log.applied.len() == REMEMBERED_COMMANDS);
+}

@@ -9,7 +9,8 @@ use rustix::process::Signal;
 use serde_json::json;
 use surefoot_client::{Refusal, Status};
 use surefoot_game::{Era, SessionId, WorldTime};
-use surefoot_server::api::AcceptLoss;
+use surefoot_server::AdminClient;
+use surefoot_server::api::{AcceptLoss, TokenRequest};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::player::{Player, token};
@@ -165,8 +166,9 @@ fn a_token_from_after_a_kicks_answer_is_good_even_by_a_slow_clock() {
     assert!(!is_refused());
 }
 
-#[test]
-fn a_kick_bars_a_token_from_servers_whose_clocks_have_just_been_set_forward() {
+/// The clocks of the first two servers have just been set forward, and the third's date may still trail,
+/// as after a hypervisor's pause. Also gives a player of the third.
+fn with_a_trailing_server() -> (Rig, SessionId) {
     let mut rig = Rig::new(3);
     let clock = [0, 1].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();
     rig.start(2);
@@ -176,12 +178,43 @@ fn a_kick_bars_a_token_from_servers_whose_clocks_have_just_been_set_forward() {
     std::fs::write(clock, "+1h").unwrap();
     let (ahead, soon) = (rig.admin(0), WorldTime::from_unix_ms(unix_ms() + 600_000));
     wait_until("the date has moved", || ahead.world_time().is_ok_and(|it| it > soon));
-    let token = token(&ahead, session);
-    wait_until("she is kicked", || admin.kick(session).is_ok());
+    (rig, session)
+}
+
+fn bars_a_token_from_servers_that_are_ahead(bar: fn(&AdminClient, SessionId) -> bool) {
+    let (rig, session) = with_a_trailing_server();
+    let (admin, token) = (rig.admin(2), token(&rig.admin(0), session));
+    wait_until("she is barred", || bar(&admin, session));
     let player = Player::knocking(token);
     let is_refused = || player.seen().status == Status::Refused(Refusal::Superseded);
     wait_until("she is answered", || is_refused() || player.seen().logins > 0);
     assert!(is_refused());
+}
+
+#[test]
+fn a_kick_bars_a_token_from_servers_whose_clocks_have_just_been_set_forward() {
+    bars_a_token_from_servers_that_are_ahead(|admin, session| admin.kick(session).is_ok());
+}
+
+#[test]
+fn a_deletion_bars_a_token_from_servers_whose_clocks_have_just_been_set_forward() {
+    bars_a_token_from_servers_that_are_ahead(|admin, session| admin.delete(session, "k").is_ok());
+}
+
+#[test]
+fn a_server_whose_date_trails_issues_no_old_token() {
+    let ((rig, session), soon) = (with_a_trailing_server(), unix_ms() + 1_800_000);
+    let issued = rig.admin(2).token(&TokenRequest::new(session));
+    assert!(!issued.is_ok_and(|it| it.expires_unix_ms < soon));
+}
+
+#[test]
+fn a_server_whose_date_trails_takes_no_late_word() {
+    let ((rig, _), mut answer) = (with_a_trailing_server(), String::new());
+    let mut word = post(&rig, 2, "/v1/accept-loss", r#"{"shards": "all", "after": 0}"#);
+    word.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+    assert!(rig.admin(0).status().unwrap().shards.iter().all(|it| it.era == Era(0)));
 }
 
 #[test]
@@ -196,6 +229,28 @@ fn a_kick_that_has_waited_at_a_frozen_server_spares_a_player_who_has_come_back()
 
     rig.signal(frozen, Signal::CONT);
     first_try.read_to_end(&mut Vec::new()).unwrap();
+    alice.plays_on();
+}
+
+/// To the frozen server, the step looks like the end of a hypervisor's pause.
+#[test]
+fn a_kick_that_is_cut_short_by_a_freeze_acts_once_although_the_date_jumps() {
+    let mut rig = Rig::new(3);
+    let clock = [0, 1, 2].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();
+    wait_until("all is protected", || rig.admin(0).status().is_ok_and(|it| it.is_protected()));
+    let owner = rig.owner(ALICE);
+    let (admin, frozen) = (rig.admin(owner), (owner + 1) % 3);
+    let alice = Player::playing(&admin, ALICE);
+    let mut kick = post(&rig, frozen, &format!("/v1/players/{ALICE}/kick"), "");
+    wait_until("she is kicked", || matches!(alice.seen().status, Status::Ended(_)));
+    rig.signal(frozen, Signal::STOP);
+    std::fs::write(clock, "+1h").unwrap();
+    let soon = WorldTime::from_unix_ms(unix_ms() + 600_000);
+    wait_until("the date has moved", || admin.world_time().is_ok_and(|it| it > soon));
+    let alice = Player::playing(&admin, ALICE);
+
+    rig.signal(frozen, Signal::CONT);
+    kick.read_to_end(&mut Vec::new()).unwrap();
     alice.plays_on();
 }
 

@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::channel::oneshot;
+use futures::stream::{FuturesUnordered, StreamExt};
 use surefoot_facts::{
-    Answer, Append, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration, Page,
-    PassedOn, Record, Service, Unanswered,
+    Answer, Append, Committed, ConfirmedFacts, Fence, Head, Holds, Host, Loan, Message, Migration,
+    Page, PassedOn, Service, Unanswered,
 };
 use surefoot_game::Time;
 use surefoot_node::facts::Facts;
@@ -19,7 +20,7 @@ use surefoot_node::store::Run;
 
 use super::backend::listing_of;
 use super::store::{Log, NAMES_IN_A_TRANSACTION};
-use super::{COORDINATOR, STORE, Scene, end_of};
+use super::{COORDINATOR, STORE, Scene, Server, end_of};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// Gossip calls a server down that has been silent for so long.
@@ -30,9 +31,22 @@ pub(super) struct Machine {
     pub id: ServerId,
     /// Since when a call has been waiting for the store.
     pub waiting_since: Cell<Option<Time>>,
+    /// That of the request which is just being read.
+    pub deadline_unix_ms: Cell<Option<u64>>,
+}
+
+impl Scene {
+    pub fn unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now().millis()
+    }
 }
 
 impl Machine {
+    fn is_deposed(&self) -> bool {
+        let store = self.scene.store.borrow();
+        store.is_fork_deposed && store.fork.as_ref().is_some_and(|it| it.0 & end_of(self.id) != 0)
+    }
+
     fn reaches_store(&self) -> bool {
         self.scene.reaches(end_of(self.id), STORE) && self.scene.store.borrow().outages == 0
     }
@@ -106,7 +120,25 @@ impl Host for Machine {
     }
 
     async fn unix_ms(&self) -> Result<u64> {
-        Ok(START_UNIX_MS + self.now().millis() + self.scene.server(self.id).date_ahead_ms)
+        let Server { date_ahead_ms, pause: (lag, until), .. } = *self.scene.server(self.id);
+        let lag_ms = if self.now() < until { lag.as_millis() as u64 } else { 0 };
+        Ok(self.scene.unix_ms() + date_ahead_ms - lag_ms)
+    }
+
+    async fn confirmed_unix_ms(&self) -> Option<u64> {
+        let others = self.members().into_iter().filter(|it| *it != self.id);
+        let mut answers = FuturesUnordered::from_iter(others.map(|it| self.call(it, async |_| ())));
+        let any = async {
+            while answers.next().await?.is_none() {}
+            Some(())
+        };
+        self.within(Duration::from_secs(1), any).await??;
+        self.scene.server(self.id).pause = Default::default();
+        self.unix_ms().await.ok()
+    }
+
+    fn deadline_unix_ms(&self) -> Option<u64> {
+        self.deadline_unix_ms.take()
     }
 
     fn random(&self) -> usize {
@@ -140,6 +172,7 @@ impl Host for Machine {
     }
 
     async fn append(&self, append: Append) -> Result<bool> {
+        ensure!(!self.is_deposed(), "the store has no standby");
         if self.scene.has_mishap() {
             let (scene, me) = (self.scene.clone(), end_of(self.id));
             self.scene.tasks.spawn(None, async move {
@@ -153,6 +186,7 @@ impl Host for Machine {
     }
 
     async fn confirm_reads(&self) -> Result<()> {
+        ensure!(!self.is_deposed(), "the store has no standby");
         self.call_store(|_| ()).await
     }
 
@@ -191,7 +225,7 @@ impl Host for Machine {
         &self,
         to: ServerId,
         change: PassedOn,
-    ) -> Result<Answer<Vec<Record>>, Unanswered> {
+    ) -> Result<Answer<Committed>, Unanswered> {
         let answer = self.call(to, async move |it| it.change_for_peer(change).await).await;
         answer.ok_or(Unanswered { why: "the connection broke".into(), may_arrive: true })
     }
@@ -218,6 +252,12 @@ impl Host for Machine {
         if self.noted() >= Some(tip) && !again {
             return true;
         }
+        let (write, free_at) = self.scene.server(self.id).disk_queue;
+        if !write.is_zero() {
+            let done_at = free_at.max(self.now()) + write;
+            self.scene.server(self.id).disk_queue.1 = done_at;
+            self.sleep(done_at - self.now()).await;
+        }
         self.scene.travel().await;
         let mut server = self.scene.server(self.id);
         server.noted = server.noted.max((server.disk_failures == 0).then_some(tip));
@@ -234,6 +274,10 @@ impl Host for Machine {
 
     fn releases(&self) -> u64 {
         0
+    }
+
+    fn forecast(&self, facts: &Arc<Facts>) {
+        self.scene.server(self.id).forecast = Some((self.now(), facts.clone()));
     }
 
     fn publish(&self, facts: Option<Arc<Facts>>) {

@@ -12,6 +12,7 @@ mod nemesis;
 mod operator;
 mod shard;
 mod store;
+mod trials;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -102,15 +103,21 @@ struct Map {
 struct Server {
     zone: u16,
     date_ahead_ms: u64,
+    /// For how long a hypervisor has stopped its clocks, and when its date is next voted on.
+    pause: (Duration, Time),
     /// What its disk holds.
     noted: Option<Tip>,
     disk_failures: u32,
+    /// How long each write takes beyond the usual, and when those that have begun will have ended.
+    disk_queue: (Duration, Time),
     process: Option<Rc<Service<Machine>>>,
     /// Whether its process answers, which it does only once its keeper has started.
     is_listening: bool,
     map: Map,
     heard: BTreeMap<ServerId, Time>,
     published: Option<Arc<Facts>>,
+    /// When it last had clients warned, and of which facts.
+    forecast: Option<(Time, Arc<Facts>)>,
     /// The furthest that any of its earlier processes has held.
     had_held: Option<Tip>,
 }
@@ -208,6 +215,8 @@ impl Scene {
         self.is_quiet.set(true);
         let verdict = self.restart_during_a_change().await;
         self.note(verdict, "after a restart during a change");
+        let verdict = self.put_on_trial().await;
+        self.note(verdict, "in the last trial");
         self.is_over.set(true);
     }
 
@@ -250,7 +259,10 @@ impl Scene {
                     }
                     let run = store.log_for(end_of(id)).head.run;
                     // Servers that use different stores list them in turn.
-                    let is_due = store.fork.is_none() || self.rng.borrow_mut().chance(0.02);
+                    let is_due = match &store.fork {
+                        Some((users, _)) if store.is_fork_deposed => users & end_of(id) == 0,
+                        fork => fork.is_none() || self.rng.borrow_mut().chance(0.02),
+                    };
                     let is_new = map.runs.last() != Some(&run) && is_due;
                     if is_new && store.outages == 0 && self.reaches(end_of(id), STORE) {
                         map.runs.push(run);
@@ -274,7 +286,8 @@ impl Scene {
         map.members.insert(id, server.zone.to_string());
         let layout =
             SurroundingsLayout { offset: 0, slots: 1, fact_bytes: 4, parse_fact: |_| Ok(vec![]) };
-        let machine = Machine { scene: self.clone(), id, waiting_since: Cell::default() };
+        let (waiting_since, deadline_unix_ms) = Default::default();
+        let machine = Machine { scene: self.clone(), id, waiting_since, deadline_unix_ms };
         let (facts, mut keeper) = Service::new(machine, layout);
         let (facts, scene) = (Rc::new(facts), self.clone());
         (server.process, server.map) = (Some(facts.clone()), map.clone());

@@ -55,6 +55,8 @@ pub(super) struct Store {
     pub outages: u32,
     /// Another copy that runs too, and the servers that use it.
     pub fork: Option<(Ends, Log)>,
+    /// Whether that is a primary whose standbys have left it, and which can so commit nothing.
+    pub is_fork_deposed: bool,
 }
 
 impl Store {

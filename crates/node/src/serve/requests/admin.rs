@@ -60,6 +60,7 @@ pub(in crate::serve) fn handle_request<G: Game>(
         | Request::Once { session, .. }
         | Request::Command { session, .. }
         | Request::Receipt { session, .. }
+        | Request::HoldKey { session, .. }
         | Request::Kick { session, .. }
         | Request::Bar { session, .. }
         | Request::GiveUpSteps { session }
@@ -364,6 +365,9 @@ fn carry_out<G: Game>(
         (&Request::Receipt { key, .. }, found) => {
             let known = serving.session_of(&found).receipt(key).ok_or(Failure::UnknownKey);
             known.map(|(receipt, lineage)| Response::Commanded(receipt, lineage))
+        }
+        (&Request::HoldKey { key, ticks, .. }, found) => {
+            expiry::hold_key(serving, found, key, ticks).map(|()| Response::Done)
         }
         (Request::GiveUpSteps { .. }, _) => Ok(Response::Done),
         (&Request::Bar { before_unix_ms, quarantined, .. }, found) => {

@@ -1,12 +1,14 @@
-//! Whether a command that expires is taken.
+//! Whether a command that expires is taken, and keeping a key until its request has expired.
 
 use surefoot_game::fixed::mix;
 use surefoot_game::{Game, WorldTime};
 
-use crate::admin::Request;
+use crate::admin::{Failure, Request};
+use crate::commands::Hold;
 use crate::serve::serving::Serving;
+use crate::serve::store::reads::Found;
 use crate::state::done_acts::ActKey;
-use crate::state::entry::Entry;
+use crate::state::entry::{Change, Entry};
 
 /// Gives the plain command, or else a question for the receipt that an earlier copy may have.
 ///
@@ -27,4 +29,25 @@ pub(in crate::serve) fn judge<G: Game>(
         serving.replica.record(&Entry::ActDone(refusal));
     }
     Request::Receipt { session, key }
+}
+
+/// See [`Request::HoldKey`].
+pub(in crate::serve) fn hold_key<G: Game>(
+    serving: &mut Serving<G>,
+    found: Found<G>,
+    key: u128,
+    ticks: u64,
+) -> Result<(), Failure> {
+    let session = serving.session_of(&found);
+    let (receipt, _) = session.receipt(key).ok_or(Failure::UnknownKey)?;
+    // A hold counts from the command's step. The copies of a much older one have expired.
+    let age = session.tick.0.saturating_sub(receipt.tick.0).min(ticks);
+    let wanted = Hold { number: receipt.number, ticks: ticks.saturating_add(age) };
+    let held = session.commands().and_then(|it| it.hold).unwrap_or_default();
+    // A repeat that changes nothing brings nobody into memory.
+    if held.number < wanted.number || held.ticks < wanted.ticks {
+        let slot = serving.enter(found).ok_or(Failure::Busy)?;
+        serving.change(slot, Change::HoldKeys(wanted));
+    }
+    Ok(())
 }

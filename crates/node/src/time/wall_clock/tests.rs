@@ -131,3 +131,75 @@ fn a_server_that_starts_or_was_paused_in_a_tie_takes_the_date_that_its_peer_reme
     paused.after_clocks(&[DATE; 2]);
     assert_eq!(paused.after(&[(DATE + HOUR, Some(DATE + HOUR))]), Some(DATE + HOUR));
 }
+
+const THREE: Electorate = Electorate { members: 3, up: 3, quorum: 2 };
+
+impl Voter {
+    /// Takes an answer from a peer whose wall clock and date have these offsets.
+    fn hear(&mut self, id: u16, own: u64, firm: u64) {
+        let (own, firm) = (own + self.now.millis(), Some(firm + self.now.millis()));
+        self.clock.hear(self.now, ServerId(id), self.now, Clocks { own, firm, corrected: own });
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.clock.confirmed_at(self.now, THREE) >= self.now
+    }
+}
+
+#[test]
+fn a_date_is_confirmed_only_by_later_answers_that_bear_it_out() {
+    // This machine was paused for 300 ms or for an hour, or else the others' clocks have just been set.
+    for (own, firm) in [(300, 300), (HOUR, HOUR), (HOUR, 0)] {
+        let mut voter = Voter::new(DATE, 3);
+        voter.after(&[(DATE, Some(DATE)); 2]);
+        voter.now += Duration::from_millis(1);
+        assert!(!voter.is_confirmed(), "earlier answers count");
+        (1..=2).for_each(|id| voter.hear(id, DATE + own, DATE + firm));
+        assert!(!voter.is_confirmed(), "it trails by {own} ms");
+        voter.clock.vote(voter.now, THREE);
+        assert!(voter.is_confirmed() && voter.clock.unix_ms(Time(0)) >= Some(DATE + own - 1));
+    }
+}
+
+#[test]
+fn neither_a_dead_server_nor_a_wrong_clock_holds_up_a_confirmation() {
+    let mut voter = Voter::new(DATE, 3);
+    voter.after_clocks(&[DATE; 2]);
+    voter.now += Duration::from_millis(1);
+    voter.hear(1, DATE, DATE);
+    assert!(voter.is_confirmed());
+    voter.hear(2, DATE + HOUR, DATE);
+    assert!(voter.is_confirmed());
+}
+
+#[test]
+fn dates_that_come_round_again_are_known_until_they_have_passed_and_are_told_to_newcomers() {
+    let mut voter = Voter::new(DATE, 3);
+    voter.after_clocks(&[DATE; 2]);
+    assert_eq!(voter.clock.repeated(voter.now), None);
+    voter.after_clocks(&[DATE - 20_000; 2]);
+    let (now, peak) = (voter.now, DATE + voter.now.millis());
+    let dates = voter.clock.repeated(now).unwrap();
+    assert!(dates.contains(&(peak - 19_000)) && *dates.end() == peak);
+
+    let mut newcomer = WallClock::new(Time(0), DATE);
+    newcomer.hear_of_fall(Time(0), Time(0), dates.clone());
+    assert_eq!(newcomer.repeated(Time(0)), Some(dates));
+    let later = Duration::from_millis(20_010);
+    assert_eq!(
+        [voter.clock.repeated(now + later), newcomer.repeated(Time(0) + later)],
+        [None, None]
+    );
+}
+
+#[test]
+fn a_great_fall_refuses_no_new_deadline_then_or_later() {
+    let mut voter = Voter::new(DATE, 3);
+    voter.after_clocks(&[DATE; 2]);
+    voter.after_clocks(&[DATE - HOUR; 2]);
+    for minute in 0..70 {
+        let now = voter.now + Duration::from_secs(60 * minute);
+        let deadline = voter.clock.unix_ms(now).unwrap() + 13_000;
+        assert!(!voter.clock.repeated(now).is_some_and(|it| it.contains(&deadline)));
+    }
+}
