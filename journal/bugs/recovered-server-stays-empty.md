@@ -1,21 +1,22 @@
-# `recovered-server-stays-empty`: a server that has recovered stays empty beside full ones
+# `recovered-server-stays-empty`: a server that had recovered stayed empty beside full ones
 
-Open. No fix has been tried. A tester, a model, found it on the real programs of `04a29ea8`, and the lines below are that commit's.
+Mended. A worker that is on time again is held back by nothing once half of the others are full.
 
-## What the tester saw
+A tester, a model, found it with real processes. One server stalled for a few seconds, and another then crashed. The first stayed 10% busy for two minutes, while the rest were 99% busy and a third of inputs were late. That breaks T3 and T7.
 
-- **Kind:** broken promise. A bad state outlasts its cause by two minutes.
-- **It takes:** two ordinary faults. A server stalls for a few seconds and recovers. Another then crashes.
-- **Promise:** T3 (on time after 3 s), and T7. `docs/internals/bad-machines.md` says that it takes its players back after 7 s, or 20 s in a noisy fleet. `docs/internals/overload.md` says that a probation ends early if every fit worker is overloaded.
-- **What happened:** the recovered server was `fit`, about 10% busy and nearly empty. The other two were 99% busy, and 61 to 65% of inputs were on time. One of them said `lacks_room`, whose advice is to add a server.
-  That lasted for over 45 s in 4 runs of 4. The one long run ended it after 120 s. All three were then about 75% busy, so there was room all along.
-- **Control:** the same server is restarted after its stalls. It had its share within seconds, in 2 runs of 2.
-- **Cause:** `has_shed` holds for 120 s in a noisy fleet (`node/src/health/on_time_limit.rs:158`), and an overloaded fleet is always noisy. It bars `is_spare` (`node/src/health/vitals.rs:161`).
-  Without a spare, both ways back need a calm fleet (`node/src/placement/balance.rs:196` and `207`). The fleet is not calm because that server is empty.
-- **Elsewhere:** by reading, it has no end in a quiet fleet whose others are over 85% busy and below level 2. The server then keeps a limit above 0, so `has_shed` stays true, and it gets no player by which to raise that limit.
-  With `TRIGGER=load` nobody crashes. In the one such run, the server had under a quarter of its share for 40 s.
-- **Cure to try:** let a worker that has shed, and has since been on time, count as spare while the others are not calm.
+## Cause
+
+A worker that had shed players got them back only in a calm fleet, and the fleet was not calm because that worker was empty. By reading, a limit above 0 never ended beside workers that were full and not yet overloaded.
+
+## Fix
+
+The limit and `has_shed` both end while half of the others are overloaded, or are 85% busy while this worker is not late alone (`node/src/health/on_time_limit.rs`). It then counts as spare, as a restarted one does.
+To let it count as spare in spite of them would have been one more exception, and would have left the limit.
 
 ## Test
 
-[Its script](../../testing/reproductions/limits/recovered-server-stays-empty.py), which is expected to fail.
+`a_worker_that_has_recovered_is_held_back_by_nothing_once_the_others_are_full`.
+
+## Cost
+
+In a full fleet, a machine that is late only under load gets that load back.

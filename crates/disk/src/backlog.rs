@@ -7,9 +7,18 @@ use surefoot_types::disk::{Batch, BatchNumber, Op};
 use surefoot_types::draft::Draft;
 use surefoot_wire::ShardId;
 
+use crate::shared::footprint;
+
+/// After a stall, the backlog goes out in frames of about this size so that its memory goes too.
+const FRAME_BYTES: usize = 4 << 20;
+/// A disk is far behind once its backlog is over one part in so many of the most that it may have.
+const FAR_BEHIND: usize = 8;
+
+/// What waits for one disk. It does no I/O, so the simulator's disks have one too.
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub struct Backlog {
     drafts: VecDeque<Draft>,
+    bytes: usize,
     /// The batch of each shard's last checkpoint.
     checkpoints: BTreeMap<ShardId, BatchNumber>,
     /// A seal vouches for all ops before it, so no checkpoint after one stands in for those.
@@ -18,7 +27,16 @@ pub(crate) struct Backlog {
     gaps: BTreeMap<ShardId, BatchNumber>,
 }
 
+/// What one write and one sync make durable.
+pub struct Frame {
+    /// What its batches had added to the backlog.
+    pub backlog_bytes: usize,
+    /// The last batch that would survive a loss of power, once it is synced.
+    pub covered: BatchNumber,
+}
+
 impl Backlog {
+    /// Takes the worker's next batch.
     pub fn push(&mut self, draft: Draft) {
         for op in &draft.batch.ops {
             match op {
@@ -29,17 +47,33 @@ impl Backlog {
                 _ => {}
             }
         }
+        self.bytes += footprint(&draft);
         self.drafts.push_back(draft);
     }
 
-    pub fn pop(&mut self) -> Option<Draft> {
-        self.drafts.pop_front()
+    /// Whether no batch waits.
+    pub fn is_empty(&self) -> bool {
+        self.drafts.is_empty()
     }
 
-    /// Must be given each batch in turn. It begins to leave a shard's ops out only if `is_far_behind`,
-    /// or if a seal is waiting.
-    pub fn thin(&mut self, batch: &mut Batch, is_far_behind: bool) {
-        let is_hurried = is_far_behind || self.is_sealed;
+    /// Adds the next frame's batches to `batches`, for a disk that fails once `most_bytes` wait.
+    pub fn pop_frame(&mut self, most_bytes: usize, batches: &mut Vec<Batch>) -> Option<Frame> {
+        let (before, mut last) = (self.bytes, None);
+        let is_hurried = self.is_sealed || before > most_bytes / FAR_BEHIND;
+        while before - self.bytes < FRAME_BYTES
+            && let Some(draft) = self.drafts.pop_front()
+        {
+            (self.bytes, last) = (self.bytes - footprint(&draft), Some(draft.number()));
+            let mut batch = draft.finish();
+            self.thin(&mut batch, is_hurried);
+            batches.push(batch);
+        }
+        let covered = self.gaps.values().min().map_or(last?, |first| BatchNumber(first.0 - 1));
+        Some(Frame { backlog_bytes: before - self.bytes, covered })
+    }
+
+    /// It begins to leave a shard's ops out only if it `is_hurried`.
+    fn thin(&mut self, batch: &mut Batch, is_hurried: bool) {
         batch.ops.retain(|op| {
             let (Op::Checkpoint { shard, .. } | Op::Append { shard, .. }) = op else { return true };
             if is_hurried && self.checkpoints.get(shard) > Some(&batch.number) {
@@ -49,10 +83,5 @@ impl Backlog {
             }
             !self.gaps.contains_key(shard)
         });
-    }
-
-    /// The last batch that would survive a loss of power, once all up to `thinned` are written.
-    pub fn covered(&self, thinned: BatchNumber) -> BatchNumber {
-        self.gaps.values().min().map_or(thinned, |first| BatchNumber(first.0 - 1))
     }
 }

@@ -8,20 +8,16 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Instant;
 
-use surefoot_types::disk::{Batch, BatchNumber, Event, Op};
+use surefoot_types::disk::{Batch, Event, Op};
 use surefoot_wire::ShardId;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Frame};
 use crate::directory::{Directory, Format, HEAD};
 use crate::error::Fault;
 use crate::head::Head;
 use crate::segment::{FrameNumber, FrameWriter};
-use crate::shared::{Shared, footprint};
+use crate::shared::Shared;
 
-/// After a stall, the backlog goes out in frames of about this size so that its memory goes too.
-const FRAME_BYTES: usize = 4 << 20;
-/// A disk is far behind once its backlog is over one part in so many of the most that it may have.
-const FAR_BEHIND: usize = 8;
 /// The largest single write, and so all the memory that a frame takes.
 const WRITE_BLOCKS: usize = 64;
 
@@ -107,20 +103,8 @@ impl Journal {
             let closing = shared.closing.load(Acquire);
             shared.dequeue(&mut queued);
             queued.drain(..).for_each(|it| backlog.push(it));
-            let is_far_behind =
-                shared.backlog_bytes.load(Relaxed) > shared.options.max_backlog_bytes / FAR_BEHIND;
-            let mut group_bytes = 0;
-            while group_bytes < FRAME_BYTES
-                && let Some(draft) = backlog.pop()
-            {
-                group_bytes += footprint(&draft);
-                let mut batch = draft.finish();
-                check_ranges(&batch)?;
-                backlog.thin(&mut batch, is_far_behind);
-                group.push(batch);
-            }
-            match group.last().map(|it| backlog.covered(it.number)) {
-                Some(covered) => self.commit(shared, &mut group, group_bytes, covered)?,
+            match backlog.pop_frame(shared.options.max_backlog_bytes, &mut group) {
+                Some(frame) => self.commit(shared, &mut group, frame)?,
                 None if closing => return Ok(self.head_file.sync_data()?),
                 None => std::thread::park(),
             }
@@ -128,14 +112,8 @@ impl Journal {
         Ok(())
     }
 
-    /// `bytes` is what the group has added to the backlog.
-    fn commit(
-        &mut self,
-        shared: &Shared,
-        group: &mut Vec<Batch>,
-        bytes: usize,
-        covered: BatchNumber,
-    ) -> io::Result<()> {
+    fn commit(&mut self, shared: &Shared, group: &mut Vec<Batch>, popped: Frame) -> io::Result<()> {
+        group.iter().try_for_each(check_ranges)?;
         // First, because the same frame may replace or forget the replica.
         group.iter().try_for_each(|batch| set_aside(shared, batch))?;
         if group.iter().any(|batch| !batch.ops.is_empty()) {
@@ -146,8 +124,9 @@ impl Journal {
             batch.ops.iter().for_each(|op| self.layout.note(frame, op));
             shared.recycle(batch);
         }
-        shared.backlog_bytes.fetch_sub(bytes, Relaxed);
-        shared.emit(Event::Synced(covered));
+        shared.progress.advance();
+        shared.backlog_bytes.fetch_sub(popped.backlog_bytes, Relaxed);
+        shared.emit(Event::Synced(popped.covered));
         Ok(())
     }
 
@@ -166,6 +145,7 @@ impl Journal {
         let size = self.writer.write((self.head.stamp, number), batches, |blocks| {
             shared.when_there_is_room(|| file.write_all_at(blocks, end))?;
             end += blocks.len() as u64;
+            shared.progress.advance();
             Ok(())
         })?;
         file.sync_data()?;

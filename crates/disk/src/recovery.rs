@@ -1,23 +1,20 @@
 //! Opening a directory: replay what is whole, and trust nothing in one that is not.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use surefoot_types::disk::{Op, Recovered};
-use surefoot_wire::ShardId;
-
 use crate::directory::{Directory, Format, HEAD, IDENTITY, identity_line, segment_name};
 use crate::error::{Error, Fault, contain, damage};
 use crate::head::Head;
+use crate::held::{Held, Source};
 use crate::journal::{Journal, Layout};
 use crate::segment::{self, FrameNumber, Stamp};
 
 /// A directory that is ready for writing, and what it held.
 pub(crate) struct Loaded {
     pub journal: Journal,
-    pub shards: Vec<Recovered>,
+    pub shards: Held,
 }
 
 /// Loads the directory, and says its format. If it is damaged, its files are set aside and it starts
@@ -67,7 +64,7 @@ pub fn check_identity(dir: &Path, identity: &str) -> Result<(), Error> {
 ///
 /// # Errors
 /// If the directory is in use or damaged, or is of another format.
-pub fn read(dir: &Path) -> Result<(String, Vec<Recovered>), Error> {
+pub fn read(dir: &Path) -> Result<(String, Held), Error> {
     let directory = Directory::lock(dir)?;
     let read = contain(|| {
         let line = directory.read_identity()?;
@@ -92,21 +89,18 @@ fn create(
 }
 
 /// The head, with the last frame that is whole, and what the journal holds up to there.
-fn read_journal(directory: &Directory) -> Result<(Head, Layout, Vec<Recovered>), Fault> {
+fn read_journal(directory: &Directory) -> Result<(Head, Layout, Held), Fault> {
     let Some(mut head) = Head::decode(&directory.read(HEAD)?) else {
         return damage("the head fails its checksum");
     };
-    let mut shards = BTreeMap::new();
-    let (layout, last) = replay(directory, &head, |_, op, source| {
-        apply_to_shards(&mut shards, op, source);
-        Ok(())
-    })?;
+    let mut shards = Held::new(directory.path().into());
+    let (layout, last) = replay(directory, &head, &mut shards)?;
     if last < head.synced {
         let synced = head.synced.0;
         return damage(format!("the journal ends at frame {}, but {synced} was synced", last.0));
     }
     head.synced = last;
-    Ok((head, layout, shards.into_values().collect()))
+    Ok((head, layout, shards))
 }
 
 fn load(directory: &Directory) -> Result<Loaded, Fault> {
@@ -126,11 +120,11 @@ fn load(directory: &Directory) -> Result<Loaded, Fault> {
     Ok(Loaded { journal, shards })
 }
 
-/// Visits every op in the journal, and returns its layout and its last frame.
+/// Applies every op in the journal to `shards`, and returns its layout and its last frame.
 fn replay(
     directory: &Directory,
     head: &Head,
-    mut visit: impl FnMut(FrameNumber, &Op, &[u8]) -> Result<(), Fault>,
+    shards: &mut Held,
 ) -> Result<(Layout, FrameNumber), Fault> {
     let mut layout = Layout::default();
     let mut next = head.first;
@@ -149,7 +143,9 @@ fn replay(
                 .or_else(|damaged| damage(format!("in {name}, {damaged}")))
         };
         let mut parsed = parse(&bytes)?;
+        let (whole_frames, mut copy_shift) = (parsed.frames.len(), 0);
         if let Some(copy) = parsed.copy {
+            copy_shift = copy.start - parsed.end;
             tracing::warn!(name, "a last frame is torn or damaged, and its copy stands for it");
             layout.repairs.push((first, parsed.end as u64, bytes[copy.clone()].to_vec()));
             bytes.copy_within(copy, parsed.end);
@@ -157,29 +153,14 @@ fn replay(
         }
         layout.begin_segment(first);
         layout.end = parsed.end as u64;
-        for ops in &parsed.frames {
+        for (nth, ops) in parsed.frames.iter().enumerate() {
+            let shift = if nth == whole_frames { copy_shift } else { 0 };
             for op in ops {
                 layout.note(next, op);
-                visit(next, op, &bytes)?;
+                shards.apply(op, &Source { segment: first, bytes: &bytes, shift });
             }
             next = next.next();
         }
     }
     Ok((layout, FrameNumber(next.0.saturating_sub(1))))
-}
-
-fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &[u8]) {
-    match *op {
-        Op::Checkpoint { shard, ref bytes } => {
-            let checkpoint = source[bytes.clone()].to_vec();
-            shards.insert(shard, Recovered { shard, checkpoint, log: Vec::new(), sealed_by: None });
-        }
-        // With no checkpoint, this followed one that has been replaced and whose segment is gone.
-        Op::Append { shard, ref bytes } => {
-            shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
-        }
-        Op::Forget { shard } => _ = shards.remove(&shard),
-        Op::Seal { by } => shards.values_mut().for_each(|held| held.sealed_by = Some(by)),
-        Op::SetAside { .. } => {}
-    }
 }

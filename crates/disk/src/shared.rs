@@ -9,8 +9,8 @@ use std::time::Duration;
 use surefoot_types::disk::{Batch, Event, Op};
 use surefoot_types::draft::Draft;
 
-use crate::Options;
 use crate::directory::Directory;
+use crate::{Options, Progress};
 
 const TRY_FULL_DISK_EVERY: Duration = Duration::from_millis(100);
 
@@ -20,6 +20,7 @@ pub(crate) struct Shared {
     pub closing: AtomicBool,
     /// Whether the worker has stopped and waits for the disk, which then no longer waits for room.
     pub is_awaited: AtomicBool,
+    pub progress: Progress,
     pub bytes_written: AtomicU64,
     pub syncs: AtomicU64,
     pub slowest_sync_us: AtomicU64,
@@ -40,6 +41,7 @@ impl Shared {
             options,
             closing: AtomicBool::default(),
             is_awaited: AtomicBool::default(),
+            progress: Progress::default(),
             bytes_written: AtomicU64::default(),
             syncs: AtomicU64::default(),
             slowest_sync_us: AtomicU64::default(),

@@ -4,11 +4,12 @@
 //! make the round trip, and no player can hold one up. What all of the relay's paths share is its own
 //! trouble, and is told to nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::Time;
+use surefoot_wire::bundle::map::Answer;
 
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 /// The paths are compared once in each period.
@@ -23,11 +24,15 @@ const LEAST_RISES_BY: Duration = Duration::from_micros(20);
 const TIMES_THE_USUAL: f32 = 2.0;
 /// The usual share is also remembered for about so many periods, since one has few answers.
 const USUAL_MEMORY: f32 = 10.0;
+/// A query that has had no answer for this long is lost.
+const LOST_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct LatePaths {
     paths: BTreeMap<SocketAddr, Path>,
+    /// Where each query that awaits its answer went, and when. The oldest is first.
+    asked: VecDeque<(SocketAddr, Time)>,
     /// Where the latest input went. Probes follow it, so each path gets them by its traffic.
     last_hop: Option<SocketAddr>,
     /// The inputs and the probes of this period, and the inputs of the last.
@@ -41,6 +46,7 @@ pub(crate) struct LatePaths {
 struct Path {
     least: Duration,
     answered_at: Time,
+    nonce: u32,
     /// These three are of this period.
     probes: u32,
     answers: u32,
@@ -63,20 +69,29 @@ impl LatePaths {
         (self.last_hop, self.packets) = (Some(to), self.packets + 1);
     }
 
-    /// Takes the answer to a query that left `round_trip` ago.
-    pub fn note_answer(&mut self, now: Time, from: SocketAddr, round_trip: Duration) {
+    /// Times the first answer to a query of this relay's. Any other is a copy, which anybody can send as late
+    /// as they like. The two bundles may have `waited` for so long, and that is the relay's own choice.
+    pub fn note_answer(&mut self, now: Time, from: SocketAddr, answer: &Answer, waited: Duration) {
+        let is_its =
+            |(to, at): &(SocketAddr, Time)| *to == from && at.micros() as u32 == answer.stamp;
+        let Some(&query) = self.asked.iter().rfind(|it| is_its(it)) else { return };
+        // Queries that left together have one stamp, and may have had one answer.
+        self.asked.retain(|it| *it != query);
+        let round_trip = now - query.1;
         let path = self.paths.entry(from).or_insert(Path {
             least: round_trip,
             answered_at: now,
+            nonce: 0,
             probes: 0,
             answers: 0,
             late_answers: 0,
             usual: 0.0,
             untold: 0,
         });
-        (path.least, path.answered_at) = (path.least.min(round_trip), now);
+        (path.least, path.answered_at, path.nonce) =
+            (path.least.min(round_trip), now, answer.nonce);
         path.answers += 1;
-        path.late_answers += u32::from(round_trip > path.least + LATE_FROM);
+        path.late_answers += u32::from(round_trip > path.least + waited + LATE_FROM);
     }
 
     /// Where to send one more query, if one is due.
@@ -91,9 +106,13 @@ impl LatePaths {
         Some(to)
     }
 
-    /// For a query that leaves now.
-    pub fn take_late_packets(&mut self, to: SocketAddr) -> u32 {
-        self.paths.get_mut(&to).map_or(0, |path| std::mem::take(&mut path.untold))
+    /// For a query that leaves now: how many late packets to tell of, and the worker's nonce.
+    pub fn note_query(&mut self, now: Time, to: SocketAddr) -> (u32, u32) {
+        while self.asked.pop_front_if(|(_, at)| now - *at > LOST_AFTER).is_some() {}
+        self.asked.push_back((to, now));
+        self.paths
+            .get_mut(&to)
+            .map_or((0, 0), |path| (std::mem::take(&mut path.untold), path.nonce))
     }
 
     fn end_period(&mut self, now: Time) {

@@ -60,7 +60,7 @@ pub struct Batch {
 pub enum Event {
     /// This batch and all before it would survive a loss of power.
     Synced(BatchNumber),
-    /// A write has found no room. It is tried again, and the next [`Event::Synced`] ends this.
+    /// A write has found no room, or too many wait. None is lost, and the next [`Event::Synced`] ends this.
     Full,
     /// The disk is broken, for the reason given. No other event will follow.
     Failed(String),

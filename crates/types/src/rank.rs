@@ -58,6 +58,7 @@ impl Load {
             takeover_pause_ms: _,
             lost_leaders: _,
             // These are no troubles.
+            has_long_passes: _,
             is_drained: _,
             is_saving: _,
             unsaved: _,

@@ -111,6 +111,9 @@ pub struct Load {
     /// Whether its replies wait long for its disk.
     #[serde(skip)]
     pub has_slow_disk: bool,
+    /// Whether a pass of its own has lately been long, so that a round trip to it says nothing of a link.
+    #[serde(skip)]
+    pub has_long_passes: bool,
     /// Whether it is losing many packets right now, and the others are not.
     #[serde(skip)]
     pub is_losing: bool,
@@ -142,10 +145,11 @@ impl Load {
         self.punctuality.cause.filter(|_| self.condition == Condition::Ejected)
     }
 
-    /// Whether it should give shards away because it is late.
+    /// Whether it should give shards away because it is late. Any other reason to give them away outranks
+    /// that, since only a late worker keeps what nobody has room for.
     pub fn is_over_on_time_limit(&self) -> bool {
-        self.condition == Condition::Ejected
-            || self.on_time_limit.is_some_and(|limit| (1..self.sessions).contains(&limit))
+        let is_over = self.on_time_limit.is_some_and(|limit| (1..self.sessions).contains(&limit));
+        self.condition == Condition::Ejected || self.condition == Condition::Fit && is_over
     }
 }
 

@@ -16,6 +16,7 @@ use crate::cast;
 use crate::fault::{Act, Script};
 use crate::network::{End, Link, LinkProfile};
 use crate::plan::{Fixed, Plan, Story};
+use crate::referee::PROTECTED_WITHIN;
 use crate::rng::Rng;
 use crate::world::{Event, World};
 
@@ -26,6 +27,9 @@ const ENDS: Duration = Duration::from_secs(25);
 /// A move that was agreed before anybody could know of the trouble may still finish.
 const FELT_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_MS: f64 = 2_000.0;
+/// With inputs of 100 bytes, so many players a server have its disk tens of megabytes behind by the crash.
+const PLAYERS_ON_LAGGING_DISKS: u32 = 60;
+const LAGGING_BYTES_PER_S: u64 = 400_000;
 
 /// A trouble for which one worker alone would step aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -54,6 +58,9 @@ pub enum Trouble {
     Lag,
     /// Disks stop answering
     StalledDisks,
+    /// Disks write a fifth of what a crowd with large inputs logs, and a second server crashes too
+    #[value(skip)]
+    LaggingDisks,
 }
 
 impl Trouble {
@@ -63,15 +70,24 @@ impl Trouble {
         if trouble == Trouble::SlowSyncs {
             plan.settings.saved = Saved::Disk;
         }
+        if trouble == Trouble::LaggingDisks {
+            plan.servers = plan.servers.max(5);
+            plan.settings.founding_servers = plan.servers;
+            plan.players = PLAYERS_ON_LAGGING_DISKS * u32::from(plan.servers);
+        }
         Plan {
             story: Story::Shared,
-            trouble: ENDS,
-            scenario: cast::crowd(ENDS + Duration::from_secs(3), rng),
+            trouble: trouble.ends(),
+            scenario: cast::crowd(trouble.ends() + Duration::from_secs(3), rng),
             costs: Default::default(),
             shortage: None,
             shared_trouble: Some(trouble),
             ..plan
         }
+    }
+
+    fn ends(self) -> Duration {
+        if self == Trouble::LaggingDisks { ENDS + PROTECTED_WITHIN } else { ENDS }
     }
 
     /// Whether play is promised to go on through it, and through a crash on top of it.
@@ -106,6 +122,10 @@ impl Trouble {
             Trouble::Stalls => Flaw::Stalls.script(id, [BEGINS, ENDS], rng),
             Trouble::Jitter => Flaw::Jitter.script(id, [BEGINS, ENDS], rng),
             Trouble::StalledDisks => vec![(BEGINS, Act::StallDisks(id, lasts))],
+            Trouble::LaggingDisks => vec![
+                (BEGINS, Act::LimitDisks(id, Some(LAGGING_BYTES_PER_S))),
+                (self.ends(), Act::LimitDisks(id, None)),
+            ],
             Trouble::Lag => {
                 // A sudden one is a silence, which nobody could tell from a crash.
                 let lagging = |nth: u32| {
@@ -133,7 +153,13 @@ impl<G: Playtest> World<G> {
             (0..servers).flat_map(|id| trouble.script(ServerId(id), &self.plan, &mut self.rng));
         let mut script = Script::from_iter(each);
         if trouble.allows_failover() {
-            script.push((CRASH, Act::Crash(ServerId(self.rng.within(0..servers)))));
+            let first = self.rng.within(0..servers);
+            script.push((CRASH, Act::Crash(ServerId(first))));
+            if trouble == Trouble::LaggingDisks {
+                // T3: by then the cluster can survive another.
+                let second = ServerId((first + self.rng.within(1..servers)) % servers);
+                script.push((CRASH + PROTECTED_WITHIN, Act::Crash(second)));
+            }
         }
         script.into_iter().for_each(|(delay, act)| self.after(delay, Event::Act(act)));
     }

@@ -271,8 +271,12 @@ fn read_disks<G: Served>(
             of_cluster(old)
         );
         workers.extend(worker_id(&identity));
-        let failed = held.into_iter().filter(|it| rescue.add(it, new.game.version).is_err());
-        unread.extend(failed.map(|it| (name.to_string(), it)));
+        for replica in held.shards() {
+            let replica = replica?;
+            if rescue.add(&replica, new.game.version).is_err() {
+                unread.push((name.to_string(), replica));
+            }
+        }
     }
     for (name, held) in unread {
         ensure!(

@@ -24,7 +24,8 @@ impl Rig {
     }
 
     pub fn open_with(dir: &Path, options: Options) -> Self {
-        let (disk, recovered) = Disk::open_with(dir, IDENTITY, options).unwrap();
+        let (disk, held) = Disk::open_with(dir, IDENTITY, options).unwrap();
+        let recovered = held.shards().map(Result::unwrap).collect();
         Self { disk, recovered, submitted: BatchNumber(0) }
     }
 

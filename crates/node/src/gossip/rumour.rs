@@ -211,7 +211,7 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
 }
 
 /// A load's flags, lowest bit first. Two say whether it `has` its limits.
-fn flags<'a>(load: &'a mut Load, has: &'a mut [bool; 2]) -> [&'a mut bool; 15] {
+fn flags<'a>(load: &'a mut Load, has: &'a mut [bool; 2]) -> [&'a mut bool; 16] {
     let [has_on_time_limit, has_shard_limit] = has;
     [
         &mut load.lacks_date,
@@ -229,6 +229,7 @@ fn flags<'a>(load: &'a mut Load, has: &'a mut [bool; 2]) -> [&'a mut bool; 15] {
         &mut load.is_in_use,
         &mut load.outvoted,
         &mut load.lacks_coordinator,
+        &mut load.has_long_passes,
     ]
 }
 

@@ -28,6 +28,8 @@ const DOUBTED_AFTER: Duration = Duration::from_secs(2);
 /// A policer's burst hides its limit until far too many are in. So that limit first grows, by so much in each interval.
 const POLICER_DOUBTED_AFTER: Duration = Duration::from_secs(10);
 const POLICER_GROWTH: f32 = 1.009;
+/// A clear link counts as such after this, though the other workers are not calm.
+const OTHERS_AWAITED_FOR: Duration = Duration::from_secs(8);
 /// A try ends as soon as it makes this much of a queue, before any input is late.
 const FILLING_DELAY: Duration = Duration::from_millis(2);
 /// These count intervals. A new level takes so many to reach the clients and to empty the queue.
@@ -60,8 +62,9 @@ pub(super) struct LinkLimit {
     is_policed: bool,
     /// Until when it must fill again, for more players to be taken as the cause.
     suspected_until: Time,
-    /// When it last was anything but clear.
+    /// When it last was anything but clear, and the same whatever the other workers were.
     unclear_at: Time,
+    own_unclear_at: Time,
     /// The players of the mean shard at the starts of this period and the last, and when the link last filled.
     earlier: [f64; 2],
     period: Interval,
@@ -144,15 +147,34 @@ impl LinkLimit {
     }
 
     /// `is_clear` says that the link has carried this load for a while, with nobody slowed down. That proves
-    /// nothing while other workers send less than they would.
+    /// little while other workers send less than they would. But they may never be calm, so they only delay it.
     pub fn end_interval(&mut self, now: Time, load: FleetLoad, is_clear: bool) {
         if self.period.fire(now, GROWTH_PERIOD) {
             self.earlier = [load.per_shard, self.earlier[0]];
         }
-        let is_clear = is_clear && load.is_calm;
+        self.own_unclear_at = if is_clear { self.own_unclear_at } else { now };
+        let is_clear = is_clear && (load.is_calm || now - self.own_unclear_at > OTHERS_AWAITED_FOR);
         self.unclear_at = if is_clear { self.unclear_at } else { now };
         let kept_for = if self.is_policed { POLICER_DOUBTED_AFTER } else { DOUBTED_AFTER };
         let growth = if is_clear && self.is_policed { POLICER_GROWTH } else { 1.0 };
         self.known = self.known.filter(|_| now - self.unclear_at <= kept_for).map(|it| growth * it);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fleet_that_is_never_calm_only_delays_the_end_of_a_limit() {
+        let ends_at_s = |is_calm| {
+            let mut limit = LinkLimit { known: Some(19.0), ..LinkLimit::default() };
+            (1..60).find(|s| {
+                let load = FleetLoad { is_calm, ..FleetLoad::default() };
+                limit.end_interval(Duration::from_secs(*s).into(), load, true);
+                limit.sessions().is_none()
+            })
+        };
+        assert_eq!([true, false].map(ends_at_s), [Some(3), Some(11)]);
     }
 }

@@ -140,9 +140,10 @@ impl OnTimeLimit {
             self.comfortable_at = now;
         }
         self.is_held_back = self.is_late_alone && !others_have_room;
+        // The others need what room this worker has, and will not be calm until they get it.
+        let is_needed = view.is_overloaded() || view.is_full() && !self.is_late_alone;
         match wanted {
-            // The others may need what room this worker has.
-            _ if view.is_overloaded() => _ = self.limit.take_if(|_| !is_late_now),
+            _ if is_needed => _ = self.limit.take_if(|_| !is_late_now),
             Some(limit) if others_have_room => self.lower(now, limit, view),
             Some(_) => {}
             None if now - self.comfortable_at > BURST_ENDS_WITHIN => {
@@ -155,7 +156,8 @@ impl OnTimeLimit {
         let is_recent = self.was_lowered_within(now, RESTS_FOR + RETURN_IN_STEPS_WITHIN);
         self.lowerings *= u32::from(is_recent);
         let is_returning = self.raised_at.is_some_and(|at| now - at < RETURN_WITHIN);
-        load.has_shed = self.limit.is_some() || is_returning || is_noisy && is_recent;
+        load.has_shed =
+            self.limit.is_some() || !is_needed && (is_returning || is_noisy && is_recent);
     }
 
     /// On a shared machine, stalls and a late link grow with the load too, so a few players fewer may mend them.
@@ -404,6 +406,28 @@ mod tests {
             load.on_time_limit
         };
         assert_eq!([1, 2].map(limit_beside), [Some(0), None]);
+    }
+
+    #[test]
+    fn a_worker_that_has_recovered_is_held_back_by_nothing_once_the_others_are_full() {
+        for (usual, late) in [(0.0, BEHIND), (0.05, STOPPED)] {
+            let (mut limit, mut load) =
+                (OnTimeLimit::default(), Load { busy_percent: 66, ..load() });
+            for nth in 1..=100 {
+                let (is_full, lateness) = (nth > 20, LateShare::of(usual));
+                let busy_percent = if is_full { 99 } else { 50 };
+                let view = ClusterView::in_use(&[0, 1, 2].map(|server| {
+                    let worker = WorkerId { server: ServerId(server), index: 0 };
+                    let load = Load { calm: !is_full, busy_percent, lateness, ..self::load() };
+                    (Peer { worker, incarnation: Incarnation(1) }, load)
+                }));
+                limit.measure(INTERVAL, if is_full { WELL } else { late });
+                limit.review(Time(0) + INTERVAL * nth, &mut load, &view, false);
+                assert!(nth != 20 || load.has_shed);
+                load.sessions = load.sessions.min(load.on_time_limit.unwrap_or(u32::MAX));
+            }
+            assert_eq!((load.on_time_limit, load.has_shed), (None, false));
+        }
     }
 
     #[test]

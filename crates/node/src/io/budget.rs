@@ -93,7 +93,8 @@ impl CopyBudget {
     pub fn end_pass(&mut self, gap: Duration) {
         let bytes_in =
             |span: Duration| (self.bytes_per_s * span.as_micros() as u64 / 1_000_000) as i64;
-        let most = INTERVAL / 20;
+        // An overloaded worker's passes are long, and each must have the bytes of all its time.
+        let most = gap.clamp(INTERVAL / 20, INTERVAL);
         self.credit_bytes = (self.credit_bytes + bytes_in(gap.min(most))).min(bytes_in(most));
         self.known = std::mem::take(&mut self.counting);
     }
@@ -270,16 +271,18 @@ mod tests {
 
     #[test]
     fn a_slow_worker_copies_at_its_floor() {
-        let (mut budget, mut sent) = (CopyBudget::default(), 0);
-        for pass in 0..1_000 {
-            if pass % 100 == 0 {
-                budget.end_interval((5_000, 1.0), false, false);
+        for pass_ms in [1, 25] {
+            let (mut budget, mut sent) = (CopyBudget::default(), 0);
+            for ms in (0..1_000).step_by(pass_ms) {
+                if ms % 100 == 0 {
+                    budget.end_interval((5_000, 1.0), false, false);
+                }
+                budget.end_pass(Duration::from_millis(pass_ms as u64));
+                while budget.spend(Purpose::Repair, 1_400) {
+                    sent += 1_400;
+                }
             }
-            budget.end_pass(Duration::from_millis(1));
-            while budget.spend(Purpose::Repair, 1_400) {
-                sent += 1_400;
-            }
+            assert!((5_000 * COPY_FLOOR_BYTES_PER_S).abs_diff(sent) <= 1_400, "{pass_ms} ms");
         }
-        assert!((5_000 * COPY_FLOOR_BYTES_PER_S).abs_diff(sent) <= 1_400);
     }
 }

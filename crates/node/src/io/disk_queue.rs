@@ -14,8 +14,6 @@ use crate::disk::{Batch, BatchNumber, Op};
 use crate::draft::{Draft, Hole};
 use crate::map::Incarnation;
 
-/// Past this many unsynced bytes, snapshots from peers must wait.
-const BACKLOG_BYTES: usize = 16 << 20;
 /// A checkpoint up to this size is quicker to copy than a batch's memory is to replace.
 const COPIED_BYTES: usize = 256 << 10;
 /// A piece of log is fetched from memory this many before it is copied.
@@ -30,8 +28,8 @@ pub(crate) struct DiskQueue {
     /// Whether somebody is waiting for the open batch.
     urgent: bool,
     synced: BatchNumber,
-    /// When each unsynced batch left, and its size.
-    unsynced: VecDeque<(BatchNumber, Time, usize)>,
+    /// When each unsynced batch left.
+    unsynced: VecDeque<(BatchNumber, Time)>,
     failed: bool,
     is_full: bool,
 }
@@ -210,21 +208,17 @@ impl DiskQueue {
 
     /// How long the oldest unsynced batch has been waiting.
     pub fn delay(&self, now: Time) -> Duration {
-        self.unsynced.front().map_or(Duration::ZERO, |(_, left_at, _)| now - *left_at)
+        self.unsynced.front().map_or(Duration::ZERO, |(_, left_at)| now - *left_at)
     }
 
     /// This worker did not run for `gap`, and nor did its disk's threads.
     pub fn excuse(&mut self, now: Time, gap: Duration) {
-        self.unsynced.iter_mut().for_each(|(_, left_at, _)| *left_at = now.min(*left_at + gap));
-    }
-
-    pub fn is_backlogged(&self) -> bool {
-        self.unsynced.iter().map(|(.., bytes)| bytes).sum::<usize>() > BACKLOG_BYTES
+        self.unsynced.iter_mut().for_each(|(_, left_at)| *left_at = now.min(*left_at + gap));
     }
 
     pub fn handle_synced(&mut self, batch: BatchNumber) {
         (self.synced, self.is_full) = (self.synced.max(batch), false);
-        while self.unsynced.pop_front_if(|(number, ..)| *number <= batch).is_some() {}
+        while self.unsynced.pop_front_if(|(number, _)| *number <= batch).is_some() {}
     }
 
     pub fn handle_full(&mut self) {
@@ -250,7 +244,7 @@ impl DiskQueue {
         let draft = self.lock().take(next);
         self.open = BatchNumber(draft.number().0 + 1);
         let draft = (!self.failed).then_some(draft)?;
-        self.unsynced.push_back((draft.number(), now, draft.rough_bytes()));
+        self.unsynced.push_back((draft.number(), now));
         Some(draft)
     }
 

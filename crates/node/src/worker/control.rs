@@ -2,20 +2,19 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, TICK, Time};
+use surefoot_game::{Game, Time};
 use surefoot_wire::Slot;
 
+use super::blame;
 use super::shards::Shards;
 use crate::context::Context;
 use crate::counters::{Count, Suspicion};
 use crate::gossip::{IdSet, Trouble};
 use crate::health::census::Census;
-use crate::health::controller::Sample;
 use crate::health::fitness::Fitness;
 use crate::health::lateness::{self, Circumstances};
 use crate::health::link_limit::FleetLoad;
 use crate::health::loss_watch;
-use crate::health::on_time_limit::Late;
 use crate::health::outlier::Cause;
 use crate::map::Placement;
 use crate::placement;
@@ -23,10 +22,7 @@ use crate::punctuality::Punctuality;
 use crate::settings::Saved;
 use crate::status::{Condition, Load, StoreHealth};
 use crate::time::interval::Interval;
-use crate::tuning::{COMFORTABLE_PERCENT, INTERVAL, LATE_FROM, LEVELS_PER_TICK, TARGET_DELAY};
-
-/// A late worker keeps its links to so many others watched.
-const PROBED: usize = 3;
+use crate::tuning::{INTERVAL, LEVELS_PER_TICK, TARGET_DELAY};
 
 #[derive(Default)]
 pub(crate) struct Control {
@@ -56,7 +52,7 @@ impl Control {
         let now = cx.env.now;
         let ends_interval = self.interval.fire(now, INTERVAL);
         if ends_interval {
-            end_interval(cx, census);
+            end_interval(cx, shards, census);
             renew_lease(cx, shards);
             outlast_leases(cx, shards);
         }
@@ -245,7 +241,7 @@ fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut Shards<G>) {
 }
 
 /// Turns what the last interval measured into a pressure, a capacity and a rate for copying.
-fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
+fn end_interval<G: Game>(cx: &mut Context<G>, shards: &Shards<G>, census: Census) {
     let sessions = census.playing;
     cx.vitals.admission.step_cost = cx.env.guard.step_cost();
     let (link_delay, shortage) = (
@@ -270,44 +266,13 @@ fn end_interval<G: Game>(cx: &mut Context<G>, census: Census) {
     let resident = sessions + load.unsaved;
     let view = cx.gossip.view();
     let may_balance = (load.calm && view.is_calm()) || view.has_spare_worker();
-    let play = (resident, cx.vitals.reactions.playing_share);
+    // Time that is slowed for want of CPU leaves the link with more room, not less.
+    let reactions = cx.vitals.reactions;
+    let play = (resident, if reactions.may_send_more { 1.0 } else { reactions.playing_share });
     cx.budget.copies.end_interval(play, is_quick, may_balance);
     publish_lateness(cx, sessions, link_delay);
     if cx.env.settings.balances_players {
-        review_on_time_limit(cx, &sample);
-    }
-}
-
-fn review_on_time_limit<G: Game>(cx: &mut Context<G>, sample: &Sample) {
-    let (now, view, vitals) = (cx.env.now, cx.gossip.view(), &mut cx.vitals);
-    let share = |time: Duration| time.div_duration_f32(sample.span.max(INTERVAL)).min(1.0);
-    let (on_links, judges_links) = (cx.io.links.take_hold_up(now), view.is_half_playing());
-    let on_links =
-        if cx.io.links.lags_alone(now) { Duration::MAX } else { on_links * judges_links.into() };
-    let held_up = share(sample.stalled.max(on_links.saturating_sub(LATE_FROM)));
-    // Only a worker that is short of something makes inputs late by having many. Any other's would be as late elsewhere.
-    let is_short =
-        !vitals.reactions.is_calm || u32::from(vitals.load.busy_percent) > COMFORTABLE_PERCENT;
-    let counts = is_short && (judges_links || vitals.reactions.may_send_more);
-    let of_inputs = vitals.lateness.take_own_share(now) * f32::from(u8::from(counts));
-    let inputs =
-        vitals.load.sessions.max(1) as f32 * sample.span.max(INTERVAL).div_duration_f32(TICK);
-    let at_relays = (std::mem::take(&mut vitals.late_at_relays) as f32 / inputs).min(1.0);
-    let all = held_up.max(share(sample.behind)).max(of_inputs).max(at_relays);
-    // A relay cannot tell its path from this worker's own queue.
-    let held_up = if is_short { held_up } else { held_up.max(at_relays) };
-    vitals.on_time_limit.measure(sample.span, Late { held_up, all });
-    let before = vitals.load.on_time_limit;
-    vitals.on_time_limit.review(now, &mut vitals.load, view, !vitals.reactions.may_send_more);
-    let Load { on_time_limit, lateness, .. } = vitals.load;
-    if on_time_limit.unwrap_or(u32::MAX) < before.unwrap_or(u32::MAX) {
-        let (late_share, usual) = (lateness.share(), view.usual_lateness().share());
-        tracing::warn!(worker = %cx.env.me.worker, late_share, usual, on_time_limit, "this worker is later than the others");
-    }
-    // It may soon follow nothing, and then nothing else would show whether its link has recovered.
-    if on_time_limit.is_some() {
-        let others = view.fit_elsewhere().filter(|(it, _)| !view.is_near(it.worker.server));
-        others.take(PROBED).for_each(|(peer, _)| cx.io.links.watch(now, *peer));
+        blame::review_on_time_limit(cx, shards, &sample);
     }
 }
 

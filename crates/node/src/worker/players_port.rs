@@ -17,6 +17,8 @@ use crate::worker::{PlayerPacket, Worker};
 
 /// One query draws no further group once it has drawn this many routes.
 const ROUTES_PER_QUERY: usize = 512;
+/// A relay's report is believed if it follows an answer of this worker's by less than so many milliseconds.
+const NONCE_LIFE_MS: u32 = 2_000;
 /// The most packets that the worker is given at once. It visits each shard once for each batch.
 const BATCH_PACKETS: usize = 1_024;
 const REPORT_EVERY: Duration = Duration::from_secs(60);
@@ -31,6 +33,8 @@ pub struct PlayersPort {
     /// Answers about the map, which belong to no player.
     answers: Datagrams<SocketAddr>,
     entropy: Entropy,
+    /// A nonce is this plus the time, so no other worker takes it, and this one not for long.
+    first_nonce: u32,
     bundles_opened: u64,
     /// When each machine with a relay last asked for the map, which every relay does all the time.
     relays: BTreeMap<IpAddr, Time>,
@@ -42,10 +46,11 @@ impl PlayersPort {
     /// Without keys, every bundle is dropped. Outside a simulation, `random_seed` must come from
     /// the operating system.
     pub fn new(keys: Option<Keyring>, random_seed: [u8; 32]) -> PlayersPort {
-        let entropy = Entropy::new(random_seed);
+        let mut entropy = Entropy::new(random_seed);
         let mut port = PlayersPort {
             ends: None,
             answers: Datagrams::default(),
+            first_nonce: u32::from_le_bytes(entropy.bytes()),
             entropy,
             bundles_opened: 0,
             relays: BTreeMap::new(),
@@ -207,12 +212,14 @@ impl PlayersPort {
     ) {
         let (cluster, relay) = (worker.cluster(), SocketAddr::new(to.ip(), 0));
         let cluster_info = ClusterInfo { cluster: cluster.id, shards: cluster.shards, relay };
-        let mut routes = Vec::new();
+        let (mut routes, nonce) = (Vec::new(), self.first_nonce.wrapping_add(now.millis() as u32));
         if query.cluster_info == Some(cluster_info) {
             if self.relays.insert(to.ip(), now).is_none() {
                 self.relays.retain(|_, at| now - *at < MISSED_FOR);
             }
-            worker.note_late_packets(query.late_packets);
+            if query.late_packets > 0 && nonce.wrapping_sub(query.nonce) < NONCE_LIFE_MS {
+                worker.note_late_packets(to, query.late_packets);
+            }
             let ours = digest(worker.versions().map(|version| version.0));
             for group in (0..GROUPS).filter(|&group| ours[group] > query.digest[group]) {
                 if routes.len() < ROUTES_PER_QUERY {
@@ -221,11 +228,12 @@ impl PlayersPort {
                 }
             }
         }
+        // The relay would take the wait in this worker's queue for its path's.
+        let stamp = if worker.has_held_queue_up() { !query.stamp } else { query.stamp };
         loop {
             let some = routes.split_off(routes.len().saturating_sub(Answer::MAX_ROUTES));
-            self.answers.push(to, |out| {
-                Answer { cluster_info, routes: some, stamp: query.stamp }.write(out)
-            });
+            self.answers
+                .push(to, |out| Answer { cluster_info, routes: some, stamp, nonce }.write(out));
             if routes.is_empty() {
                 break;
             }

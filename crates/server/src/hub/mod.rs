@@ -38,6 +38,7 @@ use crate::game::rules::Rules;
 use crate::game::translator::Translator;
 use crate::process::formats::NewFormats;
 use crate::process::staging::Release;
+use crate::worker::disks::Disks;
 use crate::worker::{Control, Handle, Report};
 
 /// A server that has just started has its date within this, unless the clocks disagree.
@@ -67,6 +68,7 @@ pub struct Hub {
     pub heard_leaders: RwLock<Leaders>,
     pub store: surefoot_store::Client,
     pub workers: Vec<Handle>,
+    pub disks: Disks,
     pub secrets: RwLock<Secrets>,
     pub failovers: Failovers,
     pub views: ViewServers,

@@ -53,7 +53,7 @@ thread_local! {
 }
 
 /// Frees a large buffer, such as the world's file, and returns its pages to the system at once.
-pub fn give_back(buffer: Vec<u8>) {
+pub fn give_back<T>(buffer: T) {
     drop(buffer);
     mimalloc::collect(true);
 }

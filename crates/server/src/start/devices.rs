@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use surefoot_api::Secrets;
 use surefoot_coordinator::ClusterRecord;
-use surefoot_disk::{Disk, Options};
+use surefoot_disk::{Disk, Held, Options};
 use surefoot_net::thread::allowed_cores;
 use surefoot_net::{Endpoint, SocketOptions, UdpEndpoint, XdpInterface};
 use surefoot_node::disk::Recovered;
@@ -39,7 +39,7 @@ pub fn check_cores(cores: &[usize]) -> Result<()> {
 }
 
 /// A worker's devices, and what its disk held.
-type Opened = (Devices, Vec<Recovered>);
+type Opened = (Devices, Held);
 
 /// Opens those of each worker. New formats are allowed at once, unless a patch has switched to this
 /// release and no disk has been open under it.
@@ -202,7 +202,7 @@ fn open_disks(
     config: &Config,
     cluster: &Cluster,
     new_formats: &NewFormats,
-) -> Result<Vec<(Disk, Vec<Recovered>)>> {
+) -> Result<Vec<(Disk, Held)>> {
     let mut threads = Vec::new();
     for index in 0..config.workers {
         let ((dir, identity), new_formats) = (disk_of(config, cluster, index), new_formats.clone());
@@ -238,8 +238,16 @@ pub fn worker_id(identity: &str) -> Option<WorkerId> {
     Some(WorkerId { server: ServerId(server.parse().ok()?), index: index.parse().ok()? })
 }
 
-fn open_disk(dir: &Path, identity: &str, options: Options) -> Result<(Disk, Vec<Recovered>)> {
+fn open_disk(dir: &Path, identity: &str, options: Options) -> Result<(Disk, Held)> {
     let (disk, recovered) = Disk::open_with(dir, identity, options)?;
-    tracing::info!(dir = %dir.display(), shards = recovered.len(), "opened a disk");
+    tracing::info!(dir = %dir.display(), shards = recovered.count(), "opened a disk");
     Ok((disk, recovered))
+}
+
+/// Reads a disk's replicas one at a time, since all their logs together can take gigabytes.
+///
+/// # Panics
+/// If the disk no longer reads as it did when it was opened. Nothing has been written, so the next start judges it anew.
+pub fn replicas(held: &Held) -> impl Iterator<Item = Recovered> + Clone {
+    held.shards().map(|it| it.unwrap_or_else(|error| panic!("{error}")))
 }

@@ -16,9 +16,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use surefoot_api::protocol::random;
 use surefoot_coordinator::{Coordinator, Record, Stage};
+use surefoot_disk::Held;
 use surefoot_game::{Loaded, Time};
 use surefoot_net::thread::pin_to_cores;
-use surefoot_node::disk::Recovered;
 use surefoot_node::map::{Incarnation, Member, Peer, WorkerId};
 use surefoot_node::players_port::PlayersPort;
 use surefoot_node::settings::Keys;
@@ -105,7 +105,7 @@ fn join<G: Served>(
     let ca = config.tls.as_ref().map(|tls| &*tls.ca);
     let http = surefoot_api::protocol::client(ca).context("bad tls.ca")?.build()?;
     let (opened, new_formats) = devices::open(&config, &secrets, &record)?;
-    let replicas = opened.iter().flat_map(|(_, recovered)| recovered);
+    let replicas = opened.iter().flat_map(|(_, held)| devices::replicas(held));
     let versions = VersionsFile::check::<G>(&config, cluster.id, &coordinator, replicas)?;
     // Threads that outlive this function wait on them, and would panic if they were shut down.
     let (for_batches, runtime) =
@@ -147,6 +147,7 @@ fn join<G: Served>(
         heard_leaders: Default::default(),
         store,
         workers,
+        disks: disks.clone(),
         secrets: secrets.into(),
         failovers: Default::default(),
         views: ViewServers::new(game.view_range_mm()),
@@ -298,7 +299,7 @@ fn spawn_worker<G: Served>(
     hub: &Hub,
     (game, step_cost): (Loaded<G>, Option<Duration>),
     index: u8,
-    (devices, recovered): (Devices, Vec<Recovered>),
+    (devices, held): (Devices, Held),
     mailbox: Mailbox,
     disks: Disks,
 ) -> Result<()> {
@@ -320,7 +321,8 @@ fn spawn_worker<G: Served>(
     let clock_error_ms = clock_file::read(&hub.config.data);
     let run = move || {
         let _span = tracing::info_span!("worker", index).entered();
-        let mut worker = Worker::new(Time(0), game.shared(), setup, recovered);
+        let mut worker = Worker::new(Time(0), game.shared(), setup, devices::replicas(&held));
+        process::give_back(held);
         worker.set_extrapolation(game.extrapolation());
         worker.set_release(release_mark);
         worker.recall_clock_error(clock_error_ms);

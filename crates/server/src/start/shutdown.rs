@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use futures::future::join_all;
 use surefoot_node::rank::Rank;
 use surefoot_node::status::{Condition, Load, ServerStatus, StoreHealth};
@@ -28,7 +29,6 @@ const LONGEST_SAVE: Duration = Duration::from_secs(4);
 const STORE_PATIENCE: Duration = Duration::from_secs(4);
 /// A worker has counted its unsaved players anew by then, and told its followers.
 const RECOUNTED_AFTER: Duration = Duration::from_millis(150);
-const LONGEST_SYNC: Duration = Duration::from_secs(8);
 const LONGEST_DEPARTURE: Duration = Duration::from_secs(2);
 
 /// The stop was orderly and the disks are sealed, but they are still needed.
@@ -100,8 +100,10 @@ async fn is_unneeded(hub: &Hub) -> bool {
 /// behind. Returns how many players they did leave behind, if they were closed.
 pub async fn seal_disks(hub: &Hub, patience: Duration) -> Result<Option<usize>> {
     let stops = hub.workers.iter().map(|worker| worker.stop(patience));
-    let stopped = timeout(patience + LONGEST_SYNC, join_all(stops)).await;
-    stopped.context("a disk did not sync in time")?.into_iter().sum()
+    tokio::select! {
+        stopped = join_all(stops) => stopped.into_iter().sum(),
+        () = sleep(patience).then(|()| hub.disks.stalled()) => bail!("a disk has stalled, and did not sync"),
+    }
 }
 
 /// Other servers that are stopping may need us as a follower, to commit what they write.

@@ -64,11 +64,11 @@ enum Format {
 impl VersionsFile {
     /// Fails if the coordinator lacks a write that this server knows of. It must come
     /// before a worker is given `replicas`, since a leader would have those replaced.
-    pub fn check<'a, G: Game>(
+    pub fn check<G: Game>(
         config: &Config,
         cluster: u64,
         coordinator: &Coordinator,
-        mut replicas: impl Iterator<Item = &'a Recovered> + Clone,
+        mut replicas: impl Iterator<Item = Recovered> + Clone,
     ) -> Result<VersionsFile> {
         let (id, file) = (config.id, file_in(&config.data, cluster));
         let saved = read(&file, |versions| {

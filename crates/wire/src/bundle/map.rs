@@ -37,6 +37,8 @@ pub struct Query {
     pub stamp: u32,
     /// How many packets the path to this worker has made late since the last query, and its others would not have.
     pub late_packets: u32,
+    /// From this worker's last answer. Without a recent one, `late_packets` may be a copy's, and is ignored.
+    pub nonce: u32,
 }
 
 /// From a worker, which sends at least one for each query.
@@ -46,8 +48,10 @@ pub struct Answer {
     pub cluster_info: ClusterInfo,
     /// At most [`Answer::MAX_ROUTES`].
     pub routes: Vec<(ShardId, Route)>,
-    /// The query's.
+    /// The query's, or its complement if the query has waited at the worker and is not to be timed.
     pub stamp: u32,
+    /// For the next queries to this worker.
+    pub nonce: u32,
 }
 
 /// Sums versions, given in order of shard.
@@ -78,6 +82,7 @@ impl Query {
         self.digest.iter().for_each(|sum| out.put_varint(*sum));
         out.put_u32(self.stamp);
         out.put_varint(self.late_packets);
+        out.put_u32(self.nonce);
     }
 
     /// Reads the message.
@@ -87,7 +92,8 @@ impl Query {
         for sum in &mut digest {
             *sum = reader.varint()?;
         }
-        Ok(Query { cluster_info, digest, stamp: reader.u32()?, late_packets: reader.varint()? })
+        let (stamp, late_packets) = (reader.u32()?, reader.varint()?);
+        Ok(Query { cluster_info, digest, stamp, late_packets, nonce: reader.u32().unwrap_or(0) })
     }
 }
 
@@ -103,6 +109,7 @@ impl Answer {
             route.write(out);
         });
         out.put_u32(self.stamp);
+        out.put_u32(self.nonce);
     }
 
     /// Reads the message.
@@ -112,6 +119,7 @@ impl Answer {
             cluster_info: ClusterInfo::read(reader)?,
             routes: reader.list(|reader| Ok((ShardId(reader.u16()?), Route::read(reader)?)))?,
             stamp: reader.u32()?,
+            nonce: reader.u32().unwrap_or(0),
         })
     }
 }

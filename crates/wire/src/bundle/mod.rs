@@ -82,7 +82,8 @@ impl Shape {
         Ok(self)
     }
 
-    fn wait(self) -> Duration {
+    /// The longest that a packet waits for its bundle, in each direction.
+    pub fn wait(self) -> Duration {
         Duration::from_micros(self.wait_us.into())
     }
 }

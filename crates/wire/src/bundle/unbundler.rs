@@ -80,7 +80,7 @@ impl Unbundler {
             self.streams.retain(|_, window| now - window.heard_at < STREAM_LIFE);
         }
         if self.streams.len() > MAX_STREAMS {
-            // Forgetting risks a harmless replay. Refusing would let one relay shut out the rest.
+            // Forgetting risks a replay, which packets and queries guard against. Refusing would let one relay shut out the rest.
             self.streams.pop_first();
         }
         let window = self.streams.entry(stream).or_default();
