@@ -1,6 +1,6 @@
 # `bad-players-open-walls`: a view server that is stuck keeps its tiles, and their walls open
 
-Open. No fix has been tried. A tester, a model, found it on the real programs of `04a29ea8`, and the lines below are that commit's.
+Mended. A tester, a model, found it on the real programs of `04a29ea8`, and the lines below are that commit's.
 
 ## What the tester saw
 
@@ -15,6 +15,8 @@ Open. No fix has been tried. A tester, a model, found it on the real programs of
 - **Elsewhere:** `may_see` and `priority` share that watchdog. Crashes cost 0.4 s each, so five should do the same.
 - **Cure to try:** give up the tiles while no round of offers has reached a server for 600 ms. Or have an owner renew a player's last offer while its view server is alive and sends none.
 
-## Test
+## The fix
 
-[Its script](../../testing/reproductions/contact/bad-players-open-walls.py), which is expected to fail.
+It is that of [`stall-opens-walls`](stall-opens-walls.md): a stuck view server goes on asking for frames, so its players keep their last offers. The tester's script was right in three runs of three.
+
+To give the tiles up would hand the players on whom the game loops to the next view server.

@@ -1,6 +1,6 @@
 # `cut-opens-wall`: a cut from a view server to a server lets honest players through guards
 
-Open. No fix has been tried. A tester, a model, found it on the real programs of `04a29ea8`, and the lines below are that commit's.
+Open, and partly mended. A tester, a model, found it on the real programs of `04a29ea8`, and the lines below are that commit's.
 
 ## What the tester saw
 
@@ -12,6 +12,10 @@ Open. No fix has been tried. A tester, a model, found it on the real programs of
   It sends the next offers the direct way, and waits for another second while the detour stands ready.
 - **Elsewhere:** the request for figures, at line 236, reads `via` in the same way. A detour by way of a server that then dies has the same race.
 - **Cure to try:** abandon the request in flight when `via` changes. Give offers a timeout of about 300 ms, since older ones are dropped as stale anyway.
+
+## What was tried
+
+The owner now [renews a player's last offer](stall-opens-walls.md) while any view server asks it for frames. In the one run after that, one player passed at the eighth cut, where six had at the first. That one is not traced, and the gap of 2 s remains.
 
 ## Test
 

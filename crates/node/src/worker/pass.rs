@@ -12,6 +12,7 @@ use crate::health::controller::Pass;
 use crate::health::lateness::PassFacts;
 use crate::io::budget::StepBudget;
 use crate::io::outbox::Outbox;
+use crate::serve::input::offers::OFFERS_CEASE_AFTER;
 use crate::settings::Saved;
 use crate::shard::Shard;
 use crate::tuning::{FULL_PERCENT, INTERVAL};
@@ -34,6 +35,8 @@ impl<G: Game> Worker<G> {
         if gap > PAUSE {
             self.excuse(gap);
         }
+        let (fed_at, views) = &self.cx.env.view_servers;
+        self.cx.env.has_view_servers = !views.is_empty() && now - *fed_at < OFFERS_CEASE_AFTER;
         self.cx.lease_check.note_pass(now, &self.cx.io.links, self.cx.gossip.view());
         if self.cx.lease_check.is_in_doubt() {
             self.resolve_doubt();
@@ -105,6 +108,7 @@ impl<G: Game> Worker<G> {
         cx.gossip.excuse(cx.env.now, gap);
         cx.io.disk.excuse(cx.env.now, gap);
         cx.vitals.store.excuse(cx.env.now, gap);
+        cx.env.view_servers.0 = cx.env.now.min(cx.env.view_servers.0 + gap);
         cx.vitals.hold_fillers(cx.env.now);
         self.shards.for_each_awake(|shard| shard.core.excuse(cx.env.now));
     }

@@ -74,3 +74,37 @@ fn a_fence_ends_a_second_and_a_half_after_the_last_offer() {
     cluster.run(70);
     assert!((40..70).contains(&steps(&cluster).1.wrapping_sub(unfenced)));
 }
+
+fn feed(cluster: &mut Cluster) {
+    for worker in cluster.servers.iter_mut().filter_map(|it| it.worker.as_mut()) {
+        worker.set_view_servers(cluster.now, vec![[([10, 9, 9, 9], 1).into(); 2]]);
+    }
+}
+
+/// A shard whose reads are slow gets no offers, though its view servers are well.
+#[test]
+fn a_fence_holds_for_as_long_as_view_servers_ask_for_frames_and_no_longer() {
+    let mut cluster = with_contact(Cluster::playing);
+    let (tick, unfenced) = steps(&cluster);
+    for _ in 0..200 {
+        feed(&mut cluster);
+        cluster.run(5);
+    }
+    assert!(steps(&cluster).0 > tick + 900);
+    assert_eq!(steps(&cluster).1, unfenced);
+    cluster.run(255);
+    assert_ne!(steps(&cluster).1, unfenced);
+}
+
+#[test]
+fn a_freeze_of_all_servers_is_not_taken_for_the_end_of_the_view_servers() {
+    let mut cluster = with_contact(Cluster::playing);
+    feed(&mut cluster);
+    cluster.run(1);
+    let (tick, unfenced) = steps(&cluster);
+    let frozen = Vec::from_iter(cluster.servers.iter_mut().map(|it| it.worker.take()));
+    cluster.run(180);
+    cluster.servers.iter_mut().zip(frozen).for_each(|(it, worker)| it.worker = worker);
+    cluster.run_until(|it| steps(it).0 > tick + 180);
+    assert_eq!(steps(&cluster).1, unfenced);
+}

@@ -1,13 +1,12 @@
 //! One player, borrowed with all that its steps and its reply touch.
 
-use std::time::Duration;
-
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Blocks, Game, OFFER_LIFE_TICKS, Time, WorldTime};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::steps::{self, Code};
 use surefoot_wire::{Epoch, offer};
 
+use super::offers::OFFERS_CEASE_AFTER;
 use super::pending::PendingReplies;
 use super::unconfirmed::Unconfirmed;
 use crate::context::Context;
@@ -19,8 +18,6 @@ use crate::trace::is_traced;
 
 /// So many come while a leader waits for a commit, or has yet to notice that none will come.
 const MOST_UNSENT_OFFERS: usize = 3;
-/// A player who has been made no offer for this long has no view server.
-const OFFERS_CEASE_AFTER: Duration = Duration::from_secs(1);
 
 pub(in crate::serve) struct Player<'a, G: Game> {
     pub stepper: Stepper<'a, G>,
@@ -72,14 +69,14 @@ impl<G: Game> Player<'_, G> {
     }
 
     /// Logs the last offer again if the next step would outrun it while view servers are at work. Otherwise a
-    /// jump of the player's time, or a long failover, would free all that it has banked of any fence.
+    /// jump of the player's time, a long failover, or reads that are too slow for offers would free it of any fence.
     fn renew_offer(&mut self) {
         let (session, env) = (&*self.stepper.session, &self.cx.env);
         if let Some(last) = session.offers.all().last().filter(|it| it.offer.fence.is_some())
             && let Some((time, next_step)) = self.stepper.times(env)
             && (time..next_step).contains(&(last.date + OFFER_LIFE_TICKS))
             && session.playing
-            && env.now - self.local.offered_at < OFFERS_CEASE_AFTER
+            && (env.has_view_servers || env.now - self.local.offered_at < OFFERS_CEASE_AFTER)
             && session.offers.all().len() < MOST_HELD
         {
             let (dated, mut bytes) = (session.offers.date(last.offer.clone(), next_step), vec![]);
