@@ -19,11 +19,11 @@ def library(c: Cluster, version: int) -> str:
     return str(path)
 
 
-def begin(c: Cluster, version: int, server: int, word: str, *flags: str) -> subprocess.Popen[str]:
+def begin(c: Cluster, version: int, server: int, word: str, *flags: str, rules: str = "") -> subprocess.Popen[str]:
     """Starts a command of that version, with that server's configuration."""
     _, _, secrets, *settings = c.command(server)
     command = ["timeout", "90", str(c.program), word, "--config=/dev/null", *settings, *[secrets] * (word == "patch"), *flags]
-    environment = os.environ | {"SUREFOOT_GAME": library(c, version)}
+    environment = os.environ | {"SUREFOOT_GAME": rules or library(c, version)}
     return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 

@@ -31,6 +31,7 @@ type Compact struct {
 	wasBrief      bool // The newest State was short or compact, with a credit of at most 32.
 	hasMispredict bool
 	unopened      int
+	readsCodes    bool        // It names the extrapolation.
 	fillerMarks   [][2]uint64 // The first and the last tick of each run in the State at hand.
 }
 
@@ -42,6 +43,7 @@ func drawCompact(style string) Compact {
 	}
 	if isSmall { // Some widths are often too narrow, so that compact and short Inputs take turns.
 		it.widths = pick([]uint32{0x00288000, 0x02288000, 0x88888888, 0x01378001, 0x23588135})
+		it.readsCodes = rand.N(3) > 0
 	}
 	return it
 }

@@ -3,7 +3,11 @@ package main
 // The promise C1, of contact. Its line is `contact`, since C1 of LIST.md is older and about the protocol's pages.
 // With CONTACT, a state lists the bodies that its last step saw, and chains a hash through those of all steps.
 
-import "math/rand/v2"
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
 
 const contactSlots, contactTrail, trailEvery = 2, 8, 16
 
@@ -83,6 +87,7 @@ func judgeContact(stories, all map[uint64]*Story) {
 	}
 	for _, s := range stories {
 		s.judgeContactChain()
+		s.judgeOffers()
 		loggedIn := map[uint32]float64{}
 		for _, e := range s.of["state"] {
 			it := e.World.contact()
@@ -106,6 +111,30 @@ func judgeContact(stories, all map[uint64]*Story) {
 			if e.Client != 0 && e.At > loggedIn[e.Client]+2 && e.Steps%1024 > offerLasts && isSolid(e.Steps) && isCalmForViews(e.At-2, e.At) {
 				s.hold("contact", it.Count == contactSlots && e.World.Now <= it.Seen+oldestOffer(), e, "its step saw %d bodies, of an offer that was %d ticks old", it.Count, e.World.Now-it.Seen)
 			}
+		}
+	}
+}
+
+// judgeOffers holds what the states tell of their offers against the protocol's rule for a step.
+func (s *Story) judgeOffers() {
+	states := slices.DeleteFunc(slices.Clone(s.of["state"]), func(e *Event) bool { return e.World.Version == 0 })
+	slices.SortStableFunc(states, func(a, b *Event) int { return cmp.Compare(a.Tick, b.Tick) })
+	for i, e := range states {
+		it, time := e.World.contact(), e.World.Now
+		s.hold("offers", it.Seen <= time, e, "it has seen an offer that is due in %d ticks", it.Seen-time)
+		s.hold("offers", it.Count == 0 || time <= it.Seen+offerLasts, e, "it saw bodies of an offer that is %d ticks old", time-it.Seen)
+		s.hold("offers", it.Count < 2 || it.Others[0].Session != it.Others[1].Session, e, "it saw player %d twice", it.Others[0].Session)
+		if i == 0 || s.stretchOf(states[i-1]) != s.stretchOf(e) {
+			continue
+		}
+		was, steps := states[i-1].World.contact(), e.Steps-states[i-1].Steps
+		s.hold("offers", it.Marks-was.Marks <= steps, e, "it has had %d marks in %d steps", it.Marks-was.Marks, steps)
+		if time < states[i-1].World.Now+uint64(steps) { // Its time was put back.
+			continue
+		}
+		s.hold("offers", it.Seen >= was.Seen, e, "it went back to an offer that is %d ticks older", was.Seen-it.Seen)
+		if it.Own != (Body{}) && was.Own != (Body{}) {
+			s.hold("offers", it.Seen != was.Seen || it.Own == was.Own, e, "one offer has given it the bodies %v and %v", was.Own, it.Own)
 		}
 	}
 }
@@ -168,5 +197,8 @@ func init() {
 	forgeries["invented-body"] = forgeContact(func(_ *World, it *Contact) { it.Own.Position++ })
 	forgeries["own-body-as-other"] = forgeContact(func(_ *World, it *Contact) { it.Own = it.Others[0] })
 	forgeries["old-offer"] = forgeContact(func(w *World, it *Contact) { it.Seen = w.Now - 120 })
+	forgeries["offer-not-due"] = forgeContact(func(w *World, it *Contact) { it.Seen = w.Now + 1 })
+	forgeries["offer-goes-back"] = forgeContact(func(_ *World, it *Contact) { it.Seen -= 60 })
+	forgeries["uncounted-marks"] = forgeContact(func(_ *World, it *Contact) { it.Marks += 1000 })
 	forgeries["other-bodies-replayed"] = forgeContact(func(_ *World, it *Contact) { it.Trail[0]++ })
 }

@@ -13,6 +13,7 @@ import (
 type Release struct {
 	patches  uint64
 	identity []byte
+	protocol uint16
 }
 
 var latest atomic.Pointer[Release]
@@ -21,9 +22,20 @@ var latest atomic.Pointer[Release]
 func notePatch(e Event) {
 	identity, err := base64.StdEncoding.DecodeString(e.Text)
 	must(err)
-	latest.Store(&Release{latest.Load().patches + 1, identity})
+	latest.Store(&Release{latest.Load().patches + 1, identity, protocol})
 	note(e)
 }
+
+// noteUpgrade releases new clients, if the servers now speak another version of the protocol, which is the event's number.
+func noteUpgrade(e Event) {
+	if it := *latest.Load(); it.protocol != uint16(e.Number) {
+		it.protocol = uint16(e.Number)
+		latest.Store(&it)
+	}
+}
+
+// isEarlier tells whether the cluster is yet to be upgraded from release 0.7. Only the check's own client can play there, with no option.
+func (r *Release) isEarlier() bool { return r.protocol < protocol }
 
 func (r *Release) expect(session uint64, s *State) {
 	if s.Session-session != r.patches {

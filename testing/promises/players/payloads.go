@@ -1,6 +1,6 @@
 package main
 
-// The payloads of States: whole states, deltas and digests.
+// The payloads of States: whole states, deltas, step codes and digests.
 
 import "slices"
 
@@ -16,7 +16,11 @@ func (c *Client) rebuild(r *reader, p packet, form byte, tick uint64) *held {
 	if form == 0 {
 		r.take(copy(got.state.bytes(), r.b))
 	} else {
-		if form != 3 {
+		var codes [][]byte
+		if form == 2 {
+			codes = c.takeCodes(r, digest != nil)
+			since -= uint64(len(codes))
+		} else if form != 3 {
 			since -= r.varint()
 		}
 		base := c.confirmed
@@ -29,7 +33,11 @@ func (c *Client) rebuild(r *reader, p packet, form byte, tick uint64) *held {
 		if base == nil || isPredicted && digest == nil {
 			return nil
 		}
-		if got.state = base.state; form != 3 {
+		if got.state = base.state; form == 2 {
+			for i := base.tick - since; i < uint64(len(codes)); i++ {
+				c.decode(&got.state, codes[i], since+i+1)
+			}
+		} else if form != 3 {
 			r.delta(got.state.bytes())
 		}
 	}

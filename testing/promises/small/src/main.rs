@@ -1,9 +1,12 @@
 //! The server of ../players/tally.h with `SMALL`. Rules in C always have inputs of 16 bytes or
-//! more on the wire, so only a game in Rust can be sent compact Inputs.
+//! more on the wire, so only a game in Rust can be sent compact Inputs, or send step codes.
+
+use std::mem::offset_of;
+use std::process::ExitCode;
 
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
-use surefoot::{Game, SessionId};
+use surefoot::{Coder, Field, Game, Loaded, SessionId};
 
 const RING: u32 = 48;
 const COMMAND: u32 = u32::MAX;
@@ -28,7 +31,8 @@ struct State {
     #[serde(skip)]
     ring: [Run; RING as usize],
     #[serde(skip)]
-    unused_trail: [[u64; 13]; 4],
+    /// Only its first word is used, for the parts of the last input that seldom change.
+    trail: [[u64; 13]; 4],
 }
 
 impl State {
@@ -72,8 +76,26 @@ impl Game for Tally {
         }
         let payload = u64::from(who) << 32 | noise;
         state.chain = mix(state.chain.wrapping_add(mix(tick)).wrapping_add(payload + 1));
+        state.trail[0][0] = u64::from(who) | tick >> 8 << 32;
         state.steps += 1;
         state.inputs += u32::from(who != 0);
+    }
+
+    /// ../players/codes.go has it a second time. It has every kind of guess: one that costs no bits,
+    /// one that is near, one that is always wrong, and echoes. The ring is left to the code's delta.
+    fn extrapolate(coder: &mut impl Coder) {
+        const STEPS: Field = Field::at::<u32>(offset_of!(State, steps));
+        const INPUTS: Field = Field::at::<u32>(offset_of!(State, inputs));
+        const CHAIN: usize = offset_of!(State, chain);
+        const TRAIL: usize = offset_of!(State, trail);
+
+        let (steps, inputs) = (coder.get(STEPS), coder.get(INPUTS));
+        coder.update(STEPS, steps + 1, 0);
+        coder.update(INPUTS, inputs + 1, 2);
+        coder.echo(Field::at::<[u8; 3]>(TRAIL), Field::at::<[u8; 3]>(0), 1);
+        coder.keep(Field::at::<u32>(CHAIN), 32);
+        coder.keep(Field::at::<u32>(CHAIN + 4), 1);
+        coder.echo(Field::at::<u16>(TRAIL + 4), Field::at::<u16>(6), 2);
     }
 
     fn filler(&self, _state: &State) -> [u8; 8] {
@@ -95,6 +117,10 @@ impl Game for Tally {
 #[global_allocator]
 static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
 
-fn main() -> std::process::ExitCode {
+fn main() -> ExitCode {
+    if std::env::args().nth(1).is_some_and(|it| it == "extrapolation") {
+        println!("{}", Loaded::<Tally>::new(1).extrapolation());
+        return ExitCode::SUCCESS;
+    }
     surefoot::server::main::<Tally>()
 }
