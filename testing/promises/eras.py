@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import ETCD, RELAYS, STORE, VIEWS, Cluster, within
+from cluster import ETCD, RELAYS, STORE, VIEWS, Cluster, NotReached, within
 from schedules import crash, excusing, one, one_at_a_time, pause, schedule
 from words import accept_loss, is_in_doubt, recovers, recovers_or_stalls, resume, stalls
 
@@ -124,3 +124,45 @@ def unseen_restore(c: Cluster) -> None:
         c.hold("L3", accept_loss(c)[0] == 0, "accept-loss failed")
         c.kill(*RELAYS)()
         recovers_or_stalls(c)
+
+
+@schedule(servers=4, followers=2)
+def unheard_writes(c: Cluster) -> None:
+    """As `unseen_restore`, but the survivor has written to etcd since the copy, and heard no answer. Every shard must begin the operator's era.
+
+    With an even seed those are claims, of which only the old leader has told it. With an odd one they are new followers too.
+    """
+    with excusing(c, "beyond", tail=5):
+        survivor, other = c.rng.sample(c.ids, 2)
+        others = [it for it in c.ids if it != survivor]
+        thaw = c.freeze(*ETCD)
+        for member in ETCD:
+            c.copy_disk(member)
+        mends = [c.cut(ETCD, [survivor], both_ways=False)]
+        thaw()
+        time.sleep(1)
+        if c.seed % 2:
+            c.kill(other)
+        else:
+            c.signal(other, 15)
+        time.sleep(c.rng.choice([0.4, 1]))
+        mends.append(c.cut([survivor], [*others, *ETCD, STORE]))
+        time.sleep(3)
+        wake = c.freeze(STORE)
+        revive = c.kill(*others, disk="empty")
+        c.kill(*ETCD, disk="old")()
+        for mend in mends:
+            mend()
+        revive()
+        time.sleep(8)
+        c.hold("L3", c.cli("status")[0] == 3, "shards are served on a restored etcd")
+        wake()
+        time.sleep(3)
+        code, text = accept_loss(c)
+        if code and "has seen a write" in text:
+            raise NotReached("the survivor has noticed that etcd went back")
+        c.hold("L3", code == 0, "accept-loss failed")
+        c.kill(*RELAYS)()
+        recovers_or_stalls(c)
+        eras = [it["era"] for it in c.status()["shards"]]
+        c.hold("L3", eras and all(eras), f"the shards are in the eras {eras}")
