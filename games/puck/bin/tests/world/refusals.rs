@@ -4,6 +4,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 
 use serde_json::Value;
 use surefoot::server::Secrets;
+use surefoot::server::api::protocol::Origin;
 
 use super::late_copies::not_after;
 use super::*;
@@ -52,8 +53,8 @@ fn a_change_that_reaches_the_writer_after_its_refusal_is_not_made() {
         let change = json!({"edits": [{"name": "door"}], "expires_unix_ms": expires_unix_ms});
         let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
         let request = http.post(format!("http://{}/internal/v1/facts/edits", writer.admin));
-        let request = request.header("surefoot-cluster", cluster).header("surefoot-patches", 0);
-        let request = request.header("surefoot-server", writer.id.0).json(&change);
+        let origin = Origin { cluster, patches: 0, patched_to: 0 };
+        let request = request.headers(origin.headers_for(writer.id)).json(&change);
         request.bearer_auth(secrets.admin[0].reveal()).send().unwrap()
     };
     admin.change_facts([door("door", OpenDoor::region(), WorldTime(1))]).unwrap();
