@@ -1,15 +1,17 @@
 //! An earlier cluster's unread events, which wait in the store between `save-disks` and the moment
-//! when the new cluster's shards have them. The store never looks inside.
+//! when the new cluster's shards have them.
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use surefoot_game::Era;
+use surefoot_types::kept_events::KeptEvents;
 use surefoot_wire::ShardId;
 
 use crate::connection::{Connection, WRITE_LIMIT, within};
 use crate::rules::check_owner;
 use crate::{Client, Error};
 
-/// A shard has one text for each adoption, which its era names.
+/// A shard has one text for each adoption, which its era names. Only the client looks inside.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum EventsCall {
     Keep(ShardId, Era, String),
@@ -23,15 +25,19 @@ pub enum EventsCall {
 pub type Texts = Vec<(u16, String)>;
 
 impl Client {
-    /// Keeps a shard's events, in place of any for the same adoption. Like the next three, it blocks for
-    /// 5 s at most, and fails unless the store is `cluster`'s.
+    /// Adds to a shard's events, as of the adoption that began `era`, and gives all that it has then.
+    /// Like the next three, it blocks, and fails unless the store is `cluster`'s.
     pub fn keep_events(
         &self,
         cluster: u64,
         (shard, era): (ShardId, Era),
-        text: String,
-    ) -> Result<(), Error> {
-        self.call_on_events(cluster, EventsCall::Keep(shard, era, text)).map(drop)
+        events: KeptEvents,
+    ) -> Result<KeptEvents, Error> {
+        let mut all = self.kept_events(cluster, shard)?;
+        all.join(events);
+        let text = serde_json::to_string(&all).expect("its keys are numbers");
+        self.call_on_events(cluster, EventsCall::Keep(shard, era, text))?;
+        Ok(all)
     }
 
     /// The shards that have any kept.
@@ -42,10 +48,14 @@ impl Client {
         Ok(shards)
     }
 
-    /// What has been kept for a shard, the earliest adoption's first.
-    pub fn kept_events(&self, cluster: u64, shard: ShardId) -> Result<Vec<String>, Error> {
-        let texts = self.call_on_events(cluster, EventsCall::Read(shard))?;
-        Ok(texts.into_iter().map(|it| it.1).collect())
+    /// All that has been kept for a shard.
+    pub fn kept_events(&self, cluster: u64, shard: ShardId) -> Result<KeptEvents, Error> {
+        let mut all = KeptEvents::default();
+        for (_, text) in self.call_on_events(cluster, EventsCall::Read(shard))? {
+            let damaged = || format!("the unread events of shard {} are damaged", shard.0);
+            all.join(read(&text).with_context(damaged).map_err(Error::unavailable)?);
+        }
+        Ok(all)
     }
 
     /// Deletes what has been kept for a shard in the adoptions up to that of `era`.
@@ -65,5 +75,27 @@ impl Client {
             }
         };
         self.wait_for(within(WRITE_LIMIT, run))
+    }
+}
+
+fn read(text: &str) -> serde_json::Result<KeptEvents> {
+    // Releases up to 0.8 kept one cluster's events in a text, and did not name it.
+    serde_json::from_str(text).or_else(|_| Ok(KeptEvents::of(0, serde_json::from_str(text)?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_types::kept_events::KeptCounts;
+
+    use super::*;
+
+    #[test]
+    fn a_text_of_an_earlier_release_is_read_whole() {
+        let event =
+            r#"{"session":7,"tick":412,"index":0,"world_time":9,"game_version":1,"bytes":[5]}"#;
+        let kept = read(&format!(r#"{{"events":[{event}],"dropped":3}}"#)).unwrap();
+        assert_eq!(read(&serde_json::to_string(&kept).unwrap()).unwrap(), kept);
+        let carried = kept.into_carried(&KeptCounts::default());
+        assert_eq!((&carried.events[0].bytes[..], carried.dropped), (&[5][..], 3));
     }
 }

@@ -1,6 +1,6 @@
 //! The events that players' steps have emitted, as a leader gives them to the backend.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -31,7 +31,10 @@ impl std::iter::Sum for EventBacklog {
     }
 }
 
-/// One event. No other has the same session, tick and index.
+/// An event's session, tick and index. Two clusters that were founded apart may use the same.
+pub type EventKey = (SessionId, Tick, u32);
+
+/// One event. No other of its cluster has the same session, tick and index.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Event {
     /// Whose step emitted it.
@@ -59,7 +62,8 @@ impl Event {
         Event { session, tick, index, world_time, game_version: 0, bytes }
     }
 
-    fn key(&self) -> (SessionId, Tick, u32) {
+    /// What a backend tells a repeat by.
+    pub fn key(&self) -> EventKey {
         (self.session, self.tick, self.index)
     }
 }
@@ -87,7 +91,7 @@ impl EventCursor {
     }
 }
 
-/// One shard's unread events, from a backup or from an earlier cluster's disks. The store keeps them as JSON.
+/// One shard's unread events, from a backup or from an earlier cluster's disks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CarriedEvents {
     /// Each player's are in order.
@@ -97,10 +101,13 @@ pub struct CarriedEvents {
 }
 
 impl CarriedEvents {
-    /// Adds `later` ones, and keeps as many of the newest as a shard does. It keeps none twice.
-    pub fn extend(&mut self, later: CarriedEvents) {
-        let known = BTreeSet::from_iter(self.events.iter().map(Event::key));
-        self.events.extend(later.events.into_iter().filter(|it| !known.contains(&it.key())));
+    /// Adds `later` ones, and keeps as many of the newest as a shard does. It keeps no key twice, since a
+    /// backend would take the second for a repeat. Another event under a known key counts as dropped.
+    pub fn extend(&mut self, mut later: CarriedEvents) {
+        let known = by_key(&self.events);
+        let repeats = later.events.extract_if(.., |it| known.contains_key(&it.key()));
+        let collisions = repeats.filter(|it| known[&it.key()] != it).count();
+        self.events.extend(later.events);
         // The two may overlap in any way. Each player keeps its places, and fills them in order.
         let mut places = Vec::from_iter(0..self.events.len());
         places.sort_by_key(|at| self.events[*at].session);
@@ -109,7 +116,8 @@ impl CarriedEvents {
         places.into_iter().zip(sorted).for_each(|(at, event)| self.events[at] = event);
         let excess = self.events.len().saturating_sub(MAX_UNACKNOWLEDGED_EVENTS);
         self.events.drain(..excess);
-        self.dropped = self.dropped.saturating_add(later.dropped).saturating_add(excess as u64);
+        let left_out = (excess + collisions) as u64;
+        self.dropped = self.dropped.saturating_add(later.dropped).saturating_add(left_out);
     }
 
     /// The part of a backup's events that cannot come after later ones of their players, and how many
@@ -119,10 +127,10 @@ impl CarriedEvents {
     pub fn in_order(&self, own: &EventPage, is_salvaged: bool) -> (Option<CarriedEvents>, u32) {
         let first = own.next.count - own.events.len() as u64;
         let has_all = !is_salvaged && own.dropped == 0 && first.is_multiple_of(COUNTS_PER_ERA);
-        let unread = BTreeSet::from_iter(own.events.iter().map(Event::key));
-        // A player's next one, in that order, is either this very event or a later one.
+        let unread = by_key(&own.events);
+        // A player's next one, in that order, is this very event, or else one that it cannot come before.
         let fits = |it: &&Event| match unread.range(it.key()..).next() {
-            Some(next) if next.0 == it.session => *next == it.key(),
+            Some((_, next)) if next.session == it.session => next == it,
             _ => has_all,
         };
         let events = Vec::from_iter(self.events.iter().filter(fits).cloned());
@@ -130,6 +138,10 @@ impl CarriedEvents {
         let dropped = self.dropped.saturating_add(left_out.into());
         (has_all.then_some(CarriedEvents { events, dropped }), left_out)
     }
+}
+
+fn by_key(events: &[Event]) -> BTreeMap<EventKey, &Event> {
+    events.iter().map(|it| (it.key(), it)).collect()
 }
 
 /// The oldest of a shard's events that have not been acknowledged.
@@ -158,6 +170,21 @@ mod tests {
 
     fn events(all: &[(u64, u64)]) -> Vec<Event> {
         all.iter().map(|&(id, tick)| Event::blank(SessionId(id), Tick(tick), 0)).collect()
+    }
+
+    #[test]
+    fn another_clusters_event_under_a_known_key_is_counted_as_dropped() {
+        let theirs = Event { bytes: [7][..].into(), ..events(&[(1, 9)]).remove(0) };
+        let backup = CarriedEvents { events: vec![theirs], dropped: 0 };
+        let next = EventCursor { era: Era(7), count: 1 };
+        let own = EventPage { events: events(&[(1, 9)]), dropped: 0, follows_loss: true, next };
+        let gap = CarriedEvents { events: Vec::new(), dropped: 1 };
+        assert_eq!(backup.in_order(&own, false), (Some(gap), 1));
+
+        let mut all = backup.clone();
+        all.extend(backup.clone());
+        all.extend(CarriedEvents { events: own.events, dropped: 0 });
+        assert_eq!(all, CarriedEvents { dropped: 1, ..backup });
     }
 
     #[test]

@@ -10,6 +10,7 @@ pub mod events;
 pub mod facts;
 pub mod facts_head;
 pub mod incident;
+pub mod kept_events;
 pub mod map;
 mod memory_disk;
 mod memory_store;

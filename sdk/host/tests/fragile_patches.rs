@@ -191,6 +191,28 @@ fn unread_events_outlive_a_patch_to_a_version_that_has_none() {
 }
 
 #[test]
+fn a_new_cluster_of_a_version_without_events_gives_those_of_a_backup() {
+    let mut world = World::before_a_change_of(".event_slots = REPORT_SLOTS", ".event_slots = 0");
+    world.play(1, SessionId(1));
+    let read = |admin: &AdminClient| {
+        let answer = admin.events(&EventsRequest::default()).unwrap();
+        Vec::from_iter(answer.events.into_iter().map(|it| (it.tick, it.hex)))
+    };
+    wait_until("it has left", || world.admin.online().unwrap() == 0);
+    wait_until("there are events", || !read(&world.admin).is_empty());
+    let (before, file) = (read(&world.admin), world.studio.path("backup"));
+    run(world.studio.pointed(hosting(&world.next).arg("backup").arg(&file)), 0);
+    world.studio.crash();
+    for dir in ["coordinator", "store", "data-0", "data-1", "data-2", "data-3"] {
+        std::fs::remove_dir_all(world.studio.path(dir)).unwrap();
+    }
+    let admin = world.studio.serve(|| hosting(&world.next));
+    run(world.studio.pointed(hosting(&world.next).arg("restore").arg(&file)), 0);
+    wait_until("there are events again", || !read(&admin).is_empty());
+    assert_eq!(read(&admin), before);
+}
+
+#[test]
 fn facts_are_served_after_a_patch_with_three_servers_down() {
     let mut world = World::with_slips();
     let first = world.studio.path("windy-1.so");

@@ -3,6 +3,7 @@
 //! It talks to the coordinator and the store themselves, since no server starts until it has run.
 //! The store is changed last, so a run that is cut short can simply be repeated.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -163,16 +164,17 @@ impl Adopt {
 }
 
 /// Has the shards for which the store of `owner` keeps events wait for those, in the adoption of `era`.
-pub(super) fn note_kept_events(
+fn note_kept_events(
     store: &surefoot_store::Client,
     coordinator: &Coordinator,
     owner: u64,
     era: Era,
 ) -> Result<()> {
-    match &store.shards_with_events(owner)?[..] {
-        [] => Ok(()),
-        shards => coordinator.note_kept_events(era, shards),
+    let mut counts = BTreeMap::new();
+    for shard in store.shards_with_events(owner)? {
+        counts.insert(shard, store.kept_events(owner, shard)?.counts());
     }
+    coordinator.note_kept_events(era, counts)
 }
 
 /// No server may be running to vote on the date, so the store's clock must bear this machine's out.

@@ -93,13 +93,14 @@ impl RestoreProgress {
 pub fn backup(client: &AdminClient, file: &Path, skip_unreadable: bool) -> Result<()> {
     let status = client.status()?;
     let (writer, players) = (Writer::create(file, (&status).into())?, AtomicUsize::new(0));
-    let clients = client.one_for_each_server();
+    let (clients, deleted) = (client.one_for_each_server(), Mutex::new(BTreeSet::new()));
     let copy_page = |(shard, after): Cursor| -> Result<Option<Cursor>> {
         let page = client_for_this_thread(&clients)
             .export(shard, Page { after, skip_unreadable, deleted: true, bars: true })
             .with_context(|| format!("shard {}", shard.0))?;
         let Some(last) = page.last().map(|it| it.session.0) else { return Ok(None) };
         players.fetch_add(page.iter().filter(|it| !it.deleted).count(), Relaxed);
+        deleted.lock().extend(page.iter().filter(|it| it.deleted).map(|it| it.session));
         writer.write(page)?;
         Ok(Some((shard, Some(last))))
     };
@@ -115,11 +116,15 @@ pub fn backup(client: &AdminClient, file: &Path, skip_unreadable: bool) -> Resul
         }
     }
     writer.write_facts(client.facts().context("cannot read the facts")?)?;
+    let deleted = deleted.into_inner();
     // They are read last, so that every event of the states above is here, or has been acknowledged.
     let copy_events = |shard: ShardId| -> Result<usize> {
-        let unread = client_for_this_thread(&clients)
+        let mut unread = client_for_this_thread(&clients)
             .export_events(shard)
             .with_context(|| format!("cannot read the events of shard {}", shard.0))?;
+        // Nothing of a deleted player but its tombstone may outlast the cluster.
+        unread.dropped +=
+            unread.events.extract_if(.., |it| deleted.contains(&it.session)).count() as u64;
         let count = unread.events.len();
         if count > 0 || unread.dropped > 0 {
             writer.write_events(shard, unread)?;

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_facts::{Mirror, PAGE_RECORDS};
+use surefoot_game::Era;
 use surefoot_node::store::{Description, Failure};
 use surefoot_server::founding::forgotten_epoch;
 use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
@@ -187,8 +188,15 @@ fn may_be_forked(copy: &Mirror) -> bool {
 }
 
 fn take(store: &Client, other: &Client, cluster: u64, later: &[LaterShard]) -> Result<()> {
-    let mut overtaken = Vec::new();
+    let (mut overtaken, with_events) = (Vec::new(), other.shards_with_events(cluster)?);
     for &it in later {
+        // They go first, since a shard looks for them as soon as the store is whole. Era 0 is before
+        // every adoption, so they are forgotten with those of any.
+        if with_events.contains(&it.shard) {
+            let events = other.kept_events(cluster, it.shard)?;
+            let kept = store.keep_events(cluster, (it.shard, Era(0)), events);
+            kept.context("not all unread events were taken: run this again")?;
+        }
         let taken = store.take_shard(other, cluster, it);
         if !taken
             .with_context(|| format!("shard {} was not finished: run this again", it.shard.0))?

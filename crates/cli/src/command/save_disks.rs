@@ -18,10 +18,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::{Era, Loaded};
-use surefoot_node::events::CarriedEvents;
 use surefoot_node::facts_head::Tip;
 use surefoot_node::incident::Cause;
 use surefoot_node::incident::ReportNumber;
+use surefoot_node::kept_events::{KeptEvents, RescuedEvents};
 use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
 use surefoot_node::store::writes::{LastWrites, LostWrites};
@@ -41,6 +41,8 @@ const ROWS_PER_WRITE: usize = 256;
 const ANSWERED_WITHIN: Duration = Duration::from_secs(30);
 const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
     servers, run `adopt-store` with an empty coordinator, and then run this again";
+const GIVE_ALL: &str =
+    "Give every disk that is left in one run, and if that is all, add --others-are-lost";
 const ANOTHER_STORE: &str = "these disks are of a cluster that had another store";
 
 const UNCOMPARED: &str = "nothing was done: the player store may be an old copy. `adopt-store` did \
@@ -84,7 +86,7 @@ impl SaveDisks {
 
         let (mut rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
         set_fatal_players_aside(&mut rescue, &game, &old)?;
-        let shards = rescue.finish(&game.shared(), &old);
+        let mut shards = rescue.finish(&game.shared(), &old);
         let confirmed = || confirmed_writes(&self.disks, &old, &shards);
         if old.id == found.cluster.id {
             let remedy = "If a later copy exists, give it to `merge-store` before `adopt-store`";
@@ -111,16 +113,20 @@ impl SaveDisks {
             check_latest(&adopted, &confirmed()?, remedy)?;
         }
         let missing = usize::from(old.shards) - shards.len();
-        let is_complete = match check_complete(&self.disks, old.id, &given, missing) {
-            Err(lack) if !self.others_are_lost => return Err(lack),
-            outcome => outcome.is_ok(),
-        };
+        let absent = Absent::find(&self.disks, old.id, &given);
+        let missing_servers = absent.as_ref().map_or(usize::MAX, Absent::count_servers);
+        if !self.others_are_lost {
+            absent?.check_none(missing)?;
+        }
+        let mut events =
+            BTreeMap::from_iter(shards.iter().map(|it| (it.shard, it.events(missing_servers))));
+        events.retain(|_, it| *it != RescuedEvents::default());
+        hand_on_quarantines(&coordinator, &shards)?;
+        shards.retain(|it| it.rows.len() + it.rewound.len() > 0 || events.contains_key(&it.shard));
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
         let listed = coordinator.list_store_run(&runs, found.run)?;
-        let with_players = shards.iter().filter(|it| it.rows.len() + it.rewound.len() > 0);
-        note_salvage(&coordinator, &found, with_players.map(|it| it.shard).collect())?;
-        hand_on_quarantines(&coordinator, &shards)?;
-        keep_events(&store, &coordinator, &found, &shards, is_complete)?;
+        note_salvage(&coordinator, &found, shards.iter().map(|it| it.shard).collect())?;
+        keep_events(&store, &coordinator, &found, old.id, events)?;
         for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
@@ -152,26 +158,25 @@ fn keep_events(
     store: &surefoot_store::Client,
     coordinator: &Coordinator,
     found: &Description,
-    shards: &[Rescued],
-    has_every_disk: bool,
+    old_cluster: u64,
+    shards: BTreeMap<ShardId, RescuedEvents>,
 ) -> Result<()> {
-    let (cluster, era, mut kept, mut all) = (found.cluster.id, found.highest_era(), 0, 0);
-    for Rescued { shard, events, shared_events, .. } in shards {
-        let carried = if has_every_disk { events } else { shared_events };
-        (kept, all) = (kept + carried.events.len(), all + events.events.len());
-        if *carried != CarriedEvents::default() {
-            store.keep_events(cluster, (*shard, era), serde_json::to_string(carried)?)?;
-        }
+    let (cluster, era, mut counts) = (found.cluster.id, found.highest_era(), BTreeMap::new());
+    let (mut kept, mut unproven) = (0, 0);
+    for (shard, events) in shards {
+        (kept, unproven) = (kept + events.events.len(), unproven + events.unproven.len());
+        let all = store.keep_events(cluster, (shard, era), KeptEvents::of(old_cluster, events))?;
+        counts.insert(shard, all.counts());
     }
-    super::adopt::note_kept_events(store, coordinator, cluster, era)?;
+    coordinator.note_kept_events(era, counts)?;
     if kept > 0 {
         say(&format!("The new cluster will give your backend {kept} unread events."))?;
     }
-    match all - kept {
+    match unproven {
         0 => Ok(()),
-        left => say(&format!(
-            "{left} unread events are on only one of these disks, and may never have been saved. \
-             The backend is told of them as gaps."
+        _ => say(&format!(
+            "{unproven} unread events may never have been saved, as only the missing disks could \
+             show. The backend is told of them as gaps, unless another run has those disks."
         )),
     }
 }
@@ -195,7 +200,8 @@ fn set_fatal_players_aside<G: Served>(
     Ok(())
 }
 
-/// Writes those of `old`'s `rows` that are later than the store's.
+/// Writes those of `old`'s `rows` that are later than the store's. It writes once even if there are none,
+/// since the run's mark and the serial are also what shows that a copy has the shard's events.
 fn write_shard<G: Served>(
     port: &Port,
     (found, listed): (&Description, ListedRun),
@@ -206,7 +212,7 @@ fn write_shard<G: Served>(
     let probe = Request::probe(found.cluster.id, shard, listed);
     let mut serial = found.serials[usize::from(shard.0)];
     let mut rows = rows.into_iter();
-    while rows.len() > 0 {
+    loop {
         let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
         let fetches = Vec::from_iter(page.iter().map(|row| Op::Fetch(row.session)));
         let held = ask(port, &probe, &mut serial, &fetches)?;
@@ -217,8 +223,10 @@ fn write_shard<G: Served>(
             later.extend(lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?);
         }
         ask(port, &probe, &mut serial, &[Op::Write(later)])?;
+        if rows.len() == 0 {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// Rows do not say who is in quarantine, but every leader acts on the coordinator's crash reports.
@@ -289,55 +297,64 @@ fn read_disks<G: Served>(
     Ok((rescue, old.context("no disk was given")?, workers))
 }
 
-/// Fails if `disks`, which are those of the `given` workers, know of another that has not left and is not
-/// retired, or lack shards.
-fn check_complete(
-    disks: &[PathBuf],
-    cluster: u64,
-    given: &BTreeSet<WorkerId>,
-    missing_shards: usize,
-) -> Result<()> {
-    const REMEDY: &str = "Give every disk that is left in one run, and if that is all, add \
-        --others-are-lost";
-    let mut members = BTreeMap::<_, KnownMember>::new();
-    for data in disks {
-        for (id, known) in versions_file::members(data, cluster)? {
-            let latest = members.entry(id).or_default();
-            *latest = known.max(*latest);
+/// What the given disks know of and do not include, unless it has left or is retired.
+struct Absent {
+    servers: Vec<ServerId>,
+    /// Those of the other servers.
+    workers: Vec<WorkerId>,
+}
+
+impl Absent {
+    /// `disks` are those of the `given` workers.
+    fn find(disks: &[PathBuf], cluster: u64, given: &BTreeSet<WorkerId>) -> Result<Absent> {
+        let mut members = BTreeMap::<_, KnownMember>::new();
+        for data in disks {
+            for (id, known) in versions_file::members(data, cluster)? {
+                let latest = members.entry(id).or_default();
+                *latest = known.max(*latest);
+            }
         }
+        ensure!(
+            !members.is_empty(),
+            "nothing was done: no directory has a sound `coordinator-*.json`, which names the other \
+             servers. {GIVE_ALL}"
+        );
+        members.retain(|_, it| !it.is_retired && !it.has_left);
+        let absent = members.extract_if(.., |id, _| given.iter().all(|it| it.server != *id));
+        let servers = absent.map(|(id, _)| id).collect();
+        let most = given.iter().map(|it| usize::from(it.index) + 1).max().unwrap_or_default();
+        let workers = members.iter().flat_map(|(&server, known)| {
+            (0..=u8::MAX)
+                .take(known.workers.unwrap_or(most))
+                .map(move |index| WorkerId { server, index })
+        });
+        Ok(Absent { servers, workers: workers.filter(|it| !given.contains(it)).collect() })
     }
-    ensure!(
-        !members.is_empty(),
-        "nothing was done: no directory has a sound `coordinator-*.json`, which names the other \
-         servers. {REMEDY}"
-    );
-    members.retain(|_, it| !it.is_retired && !it.has_left);
-    let absent = members.keys().filter(|id| given.iter().all(|it| it.server != **id));
-    let absent = Vec::from_iter(absent.map(|it| it.0.to_string()));
-    ensure!(
-        absent.is_empty(),
-        "nothing was done: the disks of servers {} are missing, and may have later states. {REMEDY}",
-        absent.join(", ")
-    );
-    let most = given.iter().map(|it| usize::from(it.index) + 1).max().unwrap_or_default();
-    let workers = members.iter().flat_map(|(&server, known)| {
-        (0..=u8::MAX)
-            .take(known.workers.unwrap_or(most))
-            .map(move |index| WorkerId { server, index })
-    });
-    let absent = workers.filter(|it| !given.contains(it));
-    let absent =
-        Vec::from_iter(absent.map(|it| format!("worker-{} of server {}", it.index, it.server.0)));
-    ensure!(
-        absent.is_empty(),
-        "nothing was done: these directories are missing, and may have later states: {}. {REMEDY}",
-        absent.join(", ")
-    );
-    ensure!(
-        missing_shards == 0,
-        "nothing was done: {missing_shards} shards are on none of these disks. {REMEDY}"
-    );
-    Ok(())
+
+    /// Those that are missing whole or in part.
+    fn count_servers(&self) -> usize {
+        self.servers.len() + self.workers.chunk_by(|a, b| a.server == b.server).count()
+    }
+
+    fn check_none(&self, missing_shards: usize) -> Result<()> {
+        let Absent { servers, workers } = self;
+        ensure!(
+            servers.is_empty(),
+            "nothing was done: the disks of servers {} are missing, and may have later states. {GIVE_ALL}",
+            Vec::from_iter(servers.iter().map(|it| it.0.to_string())).join(", ")
+        );
+        let name = |it: &WorkerId| format!("worker-{} of server {}", it.index, it.server.0);
+        ensure!(
+            workers.is_empty(),
+            "nothing was done: these directories are missing, and may have later states: {}. {GIVE_ALL}",
+            Vec::from_iter(workers.iter().map(name)).join(", ")
+        );
+        ensure!(
+            missing_shards == 0,
+            "nothing was done: {missing_shards} shards are on none of these disks. {GIVE_ALL}"
+        );
+        Ok(())
+    }
 }
 
 fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {

@@ -3,16 +3,17 @@
 //! As in a takeover under an accepted loss, the replica with the highest position is the best. Its
 //! last entries may never have been committed, so its rows are [lifted](lift) before they are written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surefoot_game::{Era, Game, SessionId, Tick};
 use surefoot_wire::codec::Reader;
 use surefoot_wire::{Rejected, ShardId};
 
 use crate::disk::Recovered;
-use crate::events::{CarriedEvents, Event, EventPage};
+use crate::events::EventPage;
 use crate::game::guard::Guard;
 use crate::incident::{Call, Cause, Incident};
+use crate::kept_events::RescuedEvents;
 use crate::map::Cluster;
 use crate::replica::replay::replay_with;
 use crate::state::entry::Entry;
@@ -28,8 +29,6 @@ use crate::store::{Row, Serial};
 /// The best replica of each shard, among those that it has been given.
 pub struct Rescue<G: Game> {
     best: BTreeMap<ShardId, (Position, SessionTable<G>)>,
-    /// How many replicas hold each unread event.
-    holders: BTreeMap<Event, u32>,
 }
 
 /// The players of one shard.
@@ -46,10 +45,24 @@ pub struct Rescued {
     /// The last write that any of the disks saw the store confirm.
     pub stored: Serial,
     /// The events that the backend had not acknowledged.
-    pub events: CarriedEvents,
-    /// The same, with a gap for those of players in memory that only one replica holds. Unless every disk
-    /// was given, such a one may be a deposed leader's, and the backend may have had another for its tick.
-    pub shared_events: CarriedEvents,
+    unread: EventPage,
+}
+
+impl Rescued {
+    /// The unread events, if so many servers' disks were not given.
+    ///
+    /// This may be a deposed leader's replica, and the backend may have had other events for its last ticks.
+    /// A successor commits nothing without a second server, so that takes two missing disks. No count of
+    /// holders rules it out, since the disks do not say who voted.
+    pub fn events(&self, missing_servers: usize) -> RescuedEvents {
+        let resident = self.rows.iter().chain(&self.rewound).map(|it| it.session);
+        // A player leaves the table only once the store has its state, which is then saved.
+        let in_doubt = BTreeSet::from_iter(resident.filter(|_| missing_servers > 1));
+        let mut events = self.unread.events.clone();
+        let unproven = events.extract_if(.., |it| in_doubt.contains(&it.session));
+        let unproven = unproven.map(|it| it.key()).collect();
+        RescuedEvents { events, dropped: self.unread.dropped, unproven }
+    }
 }
 
 /// A player whom [`Rescue::finish`] would give to the game's code, and whether that includes `position`.
@@ -76,7 +89,7 @@ impl<G: Game> RescuedPlayer<G> {
 
 impl<G: Game> Default for Rescue<G> {
     fn default() -> Self {
-        Rescue { best: BTreeMap::new(), holders: BTreeMap::new() }
+        Rescue { best: BTreeMap::new() }
     }
 }
 
@@ -97,10 +110,6 @@ impl<G: Game> Rescue<G> {
         // As at a takeover, this drops any event whose step the log lacks.
         sessions.apply(&Entry::Epoch(position.epoch))?;
         sessions.catch_up();
-        unread(&sessions)
-            .events
-            .into_iter()
-            .for_each(|it| *self.holders.entry(it).or_default() += 1);
         position.offset = position.offset + restored.len();
         let known = self.best.get(&held.shard).map(|(_, best)| best.stored);
         let stored = sessions.stored.max(known.unwrap_or_default());
@@ -142,22 +151,13 @@ impl<G: Game> Rescue<G> {
         let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
             let incidents = sessions.quarantine.incidents.values();
             let incidents = incidents.filter(|it| it.call != Call::Replay).cloned().collect();
-            let (events, mut shared_events) = (unread(&sessions), unread(&sessions));
-            // A player leaves the table only once the store has its state, which is then saved.
-            let is_resident = |it: &Event| sessions.find(it.session).is_some();
-            let lone = shared_events
-                .events
-                .extract_if(.., |it| self.holders[it] < 2 && is_resident(it))
-                .count();
-            shared_events.dropped += lone as u64;
             let mut rescued = Rescued {
                 shard,
                 rows: Vec::new(),
                 rewound: Vec::new(),
                 incidents,
                 stored: sessions.stored,
-                events,
-                shared_events,
+                unread: sessions.events.page(usize::MAX, Era(0), Era(0)),
             };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);
@@ -234,11 +234,6 @@ pub fn lift<G: Game>(
     let mut lifted = session.to_row(cluster, row.term, row.position);
     note_rescued_version(&mut lifted, row.version());
     Ok(Some(lifted))
-}
-
-fn unread<G: Game>(sessions: &SessionTable<G>) -> CarriedEvents {
-    let EventPage { events, dropped, .. } = sessions.events.page(usize::MAX, Era(0), Era(0));
-    CarriedEvents { events, dropped }
 }
 
 fn version_on_disk(row: &Row) -> Result<(Tick, u32), Rejected> {

@@ -1,7 +1,7 @@
 //! Taking unread events from one cluster to the next: through a backup, or through the player store,
 //! where `save-disks` has left them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use surefoot_node::admin::{Request, Response};
 use surefoot_node::events::{
     self, CarriedEvents, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS,
 };
+use surefoot_service::Failures;
 use surefoot_wire::{Epoch, ShardId};
 
 use super::caller::Shared;
@@ -21,6 +22,7 @@ use crate::api::{Event, EventsImport, EventsImported, UnreadEvents};
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// All of a shard's events that have not been acknowledged. It acknowledges none.
@@ -119,45 +121,47 @@ impl Awaited {
     }
 }
 
-/// Has these shards take their events from the store, unless this server is at that already.
-pub(super) fn take_in_the_background(hub: &Arc<Hub>, shards: Vec<(ShardId, Era)>) {
-    let Ok(turn) = hub.taking_events.clone().try_lock_owned() else { return };
-    let hub = hub.clone();
-    tokio::spawn(async move {
-        let _turn = turn;
-        for (shard, era) in shards {
-            if let Err(Refusal(_, why)) = take_from_store(&hub, shard, era).await {
-                tracing::warn!(
-                    shard = shard.0,
-                    "an earlier cluster's events wait in the store: {why}"
-                );
-                tokio::time::sleep(RETRY_AFTER).await;
+/// Has each shard that this server leads take its events from the store, so that they are counted and
+/// replicated whether or not a backend asks.
+pub async fn take_kept_events(hub: Arc<Hub>) {
+    let (mut taken_in, mut failures) = (BTreeMap::new(), Failures::default());
+    loop {
+        let (adoption, shards) = hub.coordinator.kept_events().unwrap_or_default();
+        for shard in shards {
+            // A later era may go on from a replica that had yet to take them.
+            let era = hub.coordinator.read(|map| map.placements.get(&shard).map(|it| it.1.era));
+            let is_ours = hub.leader(shard).is_some_and(|it| it.worker.server == hub.me.id);
+            if !is_ours || taken_in.get(&(adoption, shard)).copied() >= era {
+                continue;
             }
+            let why = match whole_page(&hub, shard).await {
+                Ok(page) => {
+                    taken_in.insert((adoption, shard), page.next.era);
+                    continue;
+                }
+                Err(Refusal(_, why)) => why,
+            };
+            if failures.is_new(&why) {
+                tracing::warn!("an earlier cluster's events wait in the store: {why}");
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
         }
-    });
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
 
 async fn take_from_store(hub: &Arc<Hub>, shard: ShardId, era: Era) -> Answer<()> {
     let read =
         move |hub: &Hub| Ok((hub.store.describe()?, hub.store.kept_events(hub.cluster.id, shard)?));
-    let (store, texts) = with_store(hub, read).await?;
+    let (store, kept) = with_store(hub, read).await?;
     // Until the shard has written to this copy of the store, `save-disks` may still fill it.
     let serial = store.and_then(|it| it.serials.get(usize::from(shard.0)).copied());
     if !serial.is_some_and(|it| it.era >= era && it.epoch > Epoch(0)) {
         return Err(Refusal::unavailable("the shard has yet to write to the player store"));
     }
-    // If they are gone, the backend is still told of the adoption's loss.
-    let mut carried = CarriedEvents::default();
-    for text in texts {
-        match serde_json::from_str(&text) {
-            Ok(kept) => carried.extend(kept),
-            Err(why) => {
-                return Err(Refusal::unavailable(format!("its unread events are damaged: {why}")));
-            }
-        }
-    }
+    let promised = hub.coordinator.kept_counts(era).remove(&shard).unwrap_or_default();
     // No event of this shard has been shown yet.
-    carry(hub, (shard, era), carried, false).await?;
+    carry(hub, (shard, era), kept.into_carried(&promised), false).await?;
     with_store(hub, move |hub| hub.store.forget_events(hub.cluster.id, (shard, era))).await
 }
 

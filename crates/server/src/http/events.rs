@@ -1,6 +1,5 @@
 //! The route by which the backend reads the events of players' steps.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -12,7 +11,7 @@ use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
 use super::caller::Shared;
-use super::carried_events::{Awaited, take_in_the_background};
+use super::carried_events::Awaited;
 use super::event_cursor::Cursor;
 use crate::api::{DEFAULT_WAIT_MS, Event, Events, EventsRequest, Gap};
 use crate::hub::Hub;
@@ -35,10 +34,8 @@ const LEAST_PAGE_EVENTS: usize = 16;
 pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Answer<Json<Events>> {
     let (wait_ms, [part, parts]) =
         (asked.wait_ms.unwrap_or(DEFAULT_WAIT_MS), asked.part.unwrap_or([0, 1]));
-    // An earlier version may have left events in the shards.
-    if hub.rules.events().is_none() && hub.patches == 0 {
-        return Err(Refusal::bad_request("this game emits no events"));
-    } else if wait_ms > MAX_WAIT_MS {
+    // A game that emits none is not refused: an earlier version, or another cluster, may have left some.
+    if wait_ms > MAX_WAIT_MS {
         return Err(Refusal::bad_request(format!("`wait_ms` may be {MAX_WAIT_MS} at most")));
     } else if part >= parts || parts > hub.cluster.shards {
         let shards = hub.cluster.shards;
@@ -75,11 +72,7 @@ async fn is_cut_off(hub: &Hub) -> bool {
 }
 
 /// Asks each leader once, so that a shard without one holds up no other. It moves the cursor on.
-async fn poll(
-    hub: &Arc<Hub>,
-    shards: &[ShardId],
-    cursor: &mut Cursor,
-) -> (Vec<events::Event>, Events) {
+async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events::Event>, Events) {
     let limit = LEAST_PAGE_EVENTS.max(ANSWER_EVENTS / shards.len());
     let request = |&shard: &ShardId| Request::Events {
         shard,
@@ -89,11 +82,10 @@ async fn poll(
     let responses =
         hub.ask_each_once(&Vec::from_iter(shards.iter().map(request)), ANSWER_WITHIN).await;
     let (mut found, mut answer) = (Vec::new(), Events::default());
-    let (awaited, mut waiting) = (Awaited::of(hub), Vec::new());
+    let awaited = Awaited::of(hub);
     for (&shard, response) in shards.iter().zip(responses) {
         match response {
             Ok(Response::Events(page)) if awaited.by(shard, page.next).is_some() => {
-                waiting.extend(awaited.by(shard, page.next).map(|era| (shard, era)));
                 answer.missing_shards.push(shard);
             }
             Ok(Response::Events(page)) if page.is_empty() => {}
@@ -105,9 +97,6 @@ async fn poll(
             }
             _ => answer.missing_shards.push(shard),
         }
-    }
-    if !waiting.is_empty() {
-        take_in_the_background(hub, waiting);
     }
     (found, answer)
 }

@@ -4,7 +4,7 @@ mod asking;
 mod backup;
 mod bulk;
 mod caller;
-mod carried_events;
+pub mod carried_events;
 mod cluster;
 mod commands;
 pub mod dashboard;

@@ -75,8 +75,6 @@ pub struct Hub {
     pub quotas: Quotas,
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
-    /// Held while shards are given the events that `save-disks` has left in the store.
-    pub taking_events: Arc<Mutex<()>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
     /// Where batches of commands, events and facts are read, passed on and answered.

@@ -154,7 +154,6 @@ fn join<G: Served>(
         quotas: Default::default(),
         draining: false.into(),
         recent_servers: Default::default(),
-        taking_events: Default::default(),
         http,
         for_batches: for_batches.handle().clone(),
     });
@@ -232,6 +231,7 @@ async fn serve(
 ) -> Result<bool> {
     tokio::spawn(failover_watch::track(hub.clone()));
     tokio::spawn(stalls::log(hub.clone()));
+    tokio::spawn(http::carried_events::take_kept_events(hub.clone()));
     tokio::spawn(crate::hub::route::keep_leaders_known(hub.clone()));
     tokio::select! {
         failed = api => failed.map(|()| false),

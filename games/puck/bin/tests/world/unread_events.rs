@@ -47,31 +47,43 @@ fn cli(studio: &Studio, command: &str) -> String {
 
 /// Leaves the store and `old-0` to `old-3` of a cluster that has ended.
 fn forget_the_cluster(studio: &Studio) {
+    set_the_cluster_aside(studio, 0);
+}
+
+/// The same, with the disks numbered from `first`.
+fn set_the_cluster_aside(studio: &Studio, first: u8) {
     fs::remove_dir_all(studio.path("coordinator")).unwrap();
     for id in 0..4 {
-        fs::rename(studio.path(&format!("data-{id}")), studio.path(&format!("old-{id}"))).unwrap();
+        let old = studio.path(&format!("old-{}", first + id));
+        fs::rename(studio.path(&format!("data-{id}")), old).unwrap();
     }
+}
+
+/// Starts the store, and runs a command for the new cluster. Gives what that printed.
+fn before_the_start(studio: &mut Studio, command: &mut Command) -> String {
+    studio.start_store(server);
+    let store = studio.settings.iter().find_map(|it| it.strip_prefix("store.url=surefoot://"));
+    wait_until("the store listens", || std::net::TcpStream::connect(store.unwrap()).is_ok());
+    command.args(studio.settings.iter().map(|it| format!("--set={it}")));
+    command.arg(format!("--set=coordinator.dir={}", studio.path("coordinator").display()));
+    run(studio.pointed(command.args(["--set=id=0", "--set=data=unused"])), 0)
+}
+
+fn save_disks(studio: &mut Studio, disks: &[u8], flags: &[&str]) -> String {
+    let disks = Vec::from_iter(disks.iter().map(|id| studio.path(&format!("old-{id}"))));
+    before_the_start(studio, server().arg("save-disks").args(disks).args(flags))
 }
 
 /// Runs `adopt-store`, and then `save-disks` on these disks, if there are any. Gives what the last printed.
 fn adopt(studio: &mut Studio, disks: &[u8], flags: &[&str]) -> String {
-    studio.start_store(server);
-    let store = studio.settings.iter().find_map(|it| it.strip_prefix("store.url=surefoot://"));
-    wait_until("the store listens", || std::net::TcpStream::connect(store.unwrap()).is_ok());
-    let in_new_cluster = |command: &mut Command| {
-        command.args(studio.settings.iter().map(|it| format!("--set={it}")));
-        command.arg(format!("--set=coordinator.dir={}", studio.path("coordinator").display()));
-        run(studio.pointed(command.args(["--set=id=0", "--set=data=unused"])), 0)
-    };
-    let adopted = in_new_cluster(server().args(["adopt-store", "--yes", "--absent-are-stopped"]));
+    let words = ["adopt-store", "--yes", "--absent-are-stopped"];
+    let adopted = before_the_start(studio, server().args(words));
     assert!(adopted.contains("events"), "{adopted}");
-    match disks {
-        [] => adopted,
-        _ => {
-            let disks = disks.iter().map(|id| studio.path(&format!("old-{id}")));
-            in_new_cluster(server().arg("save-disks").args(disks).args(flags))
-        }
-    }
+    if disks.is_empty() { adopted } else { save_disks(studio, disks, flags) }
+}
+
+fn dropped(gaps: &[Gap]) -> usize {
+    gaps.iter().map(|it| it.dropped as usize).sum()
 }
 
 /// The `old` events are all given, and each player's come before those that it has emitted since.
@@ -250,7 +262,7 @@ fn after_a_stop_the_events_need_no_second_disk() {
 }
 
 #[test]
-fn after_a_crash_an_event_that_only_one_of_too_few_disks_holds_is_a_gap() {
+fn after_a_crash_an_event_is_a_gap_if_the_missing_disks_could_have_had_a_later_leader() {
     let mut studio = Studio::new();
     studio.settings.push("node.saved=disk".into());
     let admin = studio.serve(server);
@@ -265,7 +277,8 @@ fn after_a_crash_an_event_that_only_one_of_too_few_disks_holds_is_a_gap() {
     forget_the_cluster(&studio);
     run(Command::new("cp").arg("-r").args([studio.path("store"), studio.path("copy")]), 0);
 
-    for (disks, given, dropped) in [(&members[..], &unread[..], 0), (&members[..1], &[], 1)] {
+    let cases = [(&members[..], &unread[..], 0), (&members[..2], &[], 1), (&members[..1], &[], 1)];
+    for (disks, given, dropped) in cases {
         adopt(&mut studio, disks, &["--others-are-lost"]);
         let (events, gaps, _) = read(&studio.serve(server));
         assert_eq!((&events[..], gaps.iter().map(|it| it.dropped).sum()), (given, dropped));
@@ -275,4 +288,100 @@ fn after_a_crash_an_event_that_only_one_of_too_few_disks_holds_is_a_gap() {
         }
         run(Command::new("cp").arg("-r").args([studio.path("copy"), studio.path("store")]), 0);
     }
+}
+
+#[test]
+fn the_events_of_two_clusters_are_kept_together_and_counted_before_anybody_asks() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    cross(&admin, 1);
+    let (mut unread, ..) = read(&admin);
+    studio.stop();
+    forget_the_cluster(&studio);
+    adopt(&mut studio, &[], &[]);
+    let admin = studio.serve(server);
+    cross(&admin, most_events(&unread) + 1);
+    unread.extend(read(&admin).0);
+    unread.sort_by_key(|it| it.session);
+    studio.stop();
+    set_the_cluster_aside(&studio, 4);
+
+    adopt(&mut studio, &[4, 5, 6, 7], &[]);
+    save_disks(&mut studio, &[0, 1, 2, 3], &["--accept-store-loss"]);
+    save_disks(&mut studio, &[4], &["--others-are-lost"]);
+    let admin = studio.serve(server);
+    wait_until("the status counts them", || {
+        admin.status().is_ok_and(|it| it.event_backlog().unread as usize == unread.len())
+    });
+    let (events, gaps, _) = read(&admin);
+    assert_eq!((events, dropped(&gaps)), (unread, 0));
+}
+
+/// The store goes back to before `save-disks`, which had events to write and no players. `later` is the other copy.
+fn start_on_a_store_that_has_lost_events(studio: &mut Studio) -> (AdminClient, Vec<Event>) {
+    let admin = studio.serve(server);
+    cross(&admin, 1);
+    let (unread, ..) = read(&admin);
+    studio.stop();
+    forget_the_cluster(studio);
+    adopt(studio, &[], &[]);
+    studio.kill_store();
+    run(Command::new("cp").arg("-r").args([studio.path("store"), studio.path("standby")]), 0);
+    save_disks(studio, &[0, 1, 2, 3], &[]);
+    studio.kill_store();
+    fs::rename(studio.path("store"), studio.path("later")).unwrap();
+    fs::rename(studio.path("standby"), studio.path("store")).unwrap();
+    let admin = studio.serve(server);
+    wait_until("the store is behind", || store_health(&admin) == "behind");
+    (admin, unread)
+}
+
+fn store_health(admin: &AdminClient) -> serde_json::Value {
+    json!(admin.status().ok().map(|it| it.store.health))
+}
+
+fn accept_the_stores_loss(studio: &Studio, admin: &AdminClient) {
+    wait_until("the store is ready", || {
+        studio.pointed(&mut server()).args(["accept-store-loss", "--yes"]).output().unwrap();
+        store_health(admin) == "ready"
+    });
+}
+
+#[test]
+fn events_that_the_store_has_lost_are_counted_as_dropped() {
+    let mut studio = Studio::new();
+    let (admin, unread) = start_on_a_store_that_has_lost_events(&mut studio);
+    accept_the_stores_loss(&studio, &admin);
+    let (events, gaps, _) = read(&admin);
+    assert_eq!((events, dropped(&gaps)), (Vec::new(), unread.len()));
+}
+
+#[test]
+fn a_merge_brings_back_the_events_that_the_store_has_lost() {
+    let mut studio = Studio::new();
+    let (admin, unread) = start_on_a_store_that_has_lost_events(&mut studio);
+    studio.merge(server, "later");
+    accept_the_stores_loss(&studio, &admin);
+    let (events, gaps, _) = read(&admin);
+    assert_eq!((events, dropped(&gaps)), (unread, 0));
+}
+
+#[test]
+fn a_deleted_players_events_are_a_gap_in_a_backup_which_two_restores_count_once() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    cross(&admin, 1);
+    admin.delete(SessionId(2), "erase").unwrap();
+    cli(&studio, "backup");
+    let (deleted, others): (Vec<_>, Vec<_>) =
+        read(&admin).0.into_iter().partition(|it| it.session == SessionId(2));
+    assert!(!deleted.is_empty(), "the cluster itself still owes them to its backend");
+    studio.crash();
+    forget_the_cluster(&studio);
+    fs::remove_dir_all(studio.path("store")).unwrap();
+
+    let admin = studio.serve(server);
+    (0..2).for_each(|_| _ = cli(&studio, "restore"));
+    let (events, gaps, _) = read(&admin);
+    assert_eq!((events, dropped(&gaps)), (others, deleted.len()));
 }
