@@ -6,6 +6,7 @@ use surefoot_game::{
     Body, DatedOffer, Fence, FenceSide, MAX_BODIES, Offer, OfferedBody, SessionId, Tick, WorldTime,
 };
 
+use crate::Epoch;
 use crate::codec::{Reader, Rejected, Writer, unzigzag, without_trailing_zeros, zigzag};
 
 /// It shares a byte with the count of bodies.
@@ -46,13 +47,14 @@ pub fn read_dated(reader: &mut Reader, session: SessionId) -> Result<DatedOffer,
     Ok(DatedOffer { date, follows, forces, offer })
 }
 
-/// Appends what a marked step went by, for a checker.
+/// Appends what a step went by, for a checker, with the epoch of the leader that made it.
 pub fn write_marked_step(
     out: &mut Vec<u8>,
-    (session, tick): (SessionId, Tick),
+    (session, epoch, tick): (SessionId, Epoch, Tick),
     offers: &[&DatedOffer],
 ) {
     out.put_varint(session.0);
+    out.put_varint(epoch.0);
     out.put_varint(tick.0);
     out.put_list(offers, |out, it| write_dated(out, session, it));
 }
@@ -60,9 +62,9 @@ pub fn write_marked_step(
 /// Reads what [`write_marked_step`] wrote.
 pub fn read_marked_step(
     reader: &mut Reader,
-) -> Result<(SessionId, Tick, Vec<DatedOffer>), Rejected> {
-    let (session, tick) = (SessionId(reader.varint()?), Tick(reader.varint()?));
-    Ok((session, tick, reader.list(|it| read_dated(it, session))?))
+) -> Result<(SessionId, Epoch, Tick, Vec<DatedOffer>), Rejected> {
+    let (session, epoch) = (SessionId(reader.varint()?), Epoch(reader.varint()?));
+    Ok((session, epoch, Tick(reader.varint()?), reader.list(|it| read_dated(it, session))?))
 }
 
 fn write_from(out: &mut Vec<u8>, Offer { own, bodies, fence }: &Offer, base: &OfferedBody) {

@@ -9,7 +9,7 @@ use surefoot_game::{Playtest, Tick};
 use surefoot_wire::state::Account;
 
 use crate::Undecided;
-use crate::bodies::are_marked;
+use crate::bodies::{are_marked, may_lack_offers};
 use crate::chain::Chain;
 use crate::listed::Applied;
 use crate::origin::MOST_FILLERS_BEFORE_REST;
@@ -99,12 +99,16 @@ impl<G: Playtest> Chain<G> {
                 return Continuity::Continues;
             }
         }
+        let offers = (self.history.heard(), &self.history.told);
         match found {
             Continuity::Broken if untold.check_all_told(game, from, goal).is_err() => {
                 Continuity::Undecided(Undecided::WorldUntold)
             }
-            // The old era's unseen steps may have gone by offers that were never sent.
-            Continuity::Broken if are_marked(game, from.1, state) => {
+            // The old era's unseen steps may have gone by offers that nobody has told of.
+            Continuity::Broken
+                if are_marked(game, from.1, state)
+                    && may_lack_offers(game, offers, [from, goal], false) =>
+            {
                 Continuity::Undecided(Undecided::OffersUntold)
             }
             found => found,
@@ -206,7 +210,7 @@ impl<G: Playtest> Search<'_, G> {
     fn step(&mut self, state: &mut G::State, tick: Tick, input: Option<G::Input>) {
         self.budget = self.budget.saturating_sub(1);
         let due = self.commands.iter().filter(|it| it.0.tick == tick).map(|it| &it.1);
-        let rules = (self.game, self.chain.history.likeliest_bodies(tick));
+        let rules = (self.game, self.chain.history.bodies_for(tick));
         make_step(rules, state, due, world_updates::at(&self.world_updates, tick), input);
     }
 }

@@ -65,7 +65,10 @@ fn exit_code(run: impl FnOnce() -> Result<bool>) -> ExitCode {
 
 fn run<G: Playtest>(command: Command) -> Result<bool> {
     match command {
-        Command::Trial(trial) => {
+        Command::Trial(mut trial) => {
+            if trial.cluster.fleet.io == cli::Io::Sockets && trial.play.has_contact::<G>() {
+                trial.play.views.get_or_insert(1);
+            }
             let scenario = trial.play.read_scenario()?;
             let sandbox = Sandbox::enter()?;
             wait::catch_signals()?;

@@ -94,6 +94,8 @@ pub struct CommandList {
 pub struct ToldStep {
     /// Whose step it is.
     pub session: SessionId,
+    /// Its leader's.
+    pub epoch: Epoch,
     /// Its tick.
     pub tick: Tick,
     /// Whether it had no input.

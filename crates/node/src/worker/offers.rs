@@ -8,7 +8,7 @@ use crate::io::outbox::Outbox;
 use crate::serve::input::offers;
 
 impl<G: Game> Worker<G> {
-    /// For a checker: the offers that each marked step has gone by since the last call, as
+    /// For a checker: the offers that each marked step, and each player's first, has gone by since the last call, as
     /// [`surefoot_wire::offer::read_marked_step`] reads them. They are kept only after a call that `wants_more`.
     pub fn take_marked_steps(&mut self, wants_more: bool) -> Vec<u8> {
         std::mem::replace(&mut self.cx.io.marked_steps, wants_more.then(Vec::new))

@@ -1,17 +1,18 @@
-//! The search for steps that contact has marked, and its repeats as late offers come.
+//! The offers for the steps between two states, and another search if one that they lacked comes late.
 
-use surefoot_game::{Playtest, Tick};
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Playtest, Tick, WorldTime};
 
-use super::{Chain, Explained};
+use super::Chain;
 use crate::Promise;
-use crate::bodies::{find_path_by_guesses, may_lack_offers};
-use crate::search::{Options, same};
+use crate::bodies::{Bodies, are_marked, may_lack_offers};
+use crate::search::{Options, Path, find_path, same};
 use crate::violation::{Verdict, broken};
 
 /// An offer that has not come by the time that so many later states lack theirs is lost.
 const MOST_UNEXPLAINED: usize = 16;
 
-/// A way from one state to another, whose steps are known but for their offers.
+/// A way from one state to another, as far as it is known without a search.
 pub(super) struct Leg<G: Playtest> {
     pub from: (Tick, G::State),
     pub to: G::State,
@@ -20,22 +21,41 @@ pub(super) struct Leg<G: Playtest> {
     pub honest: bool,
 }
 
+impl<G: Playtest> Leg<G> {
+    /// Searches for its steps, as if they began at `from`.
+    pub fn find_path(&self, game: &G, from: &G::State) -> Path<G> {
+        let is_goal = |it: &G::State| same::<G>(it, &self.to);
+        find_path(game, from, &self.ticks, (self.unplaced, self.honest), &is_goal)
+    }
+
+    fn end(&self) -> Tick {
+        self.from.0 + self.ticks.len() as u64
+    }
+
+    fn may_know(&self, game: &G, date: WorldTime) -> bool {
+        game.contact().zip(game.surroundings()).is_some_and(|(contact, world)| {
+            let seen = contact.touch(bytes_of(&self.from.1)).seen();
+            (seen..=world.time(bytes_of(&self.to))).contains(&date)
+        })
+    }
+}
+
 impl<G: Playtest> Chain<G> {
-    /// Tries each guess at what the steps knew, beyond the offers that their inputs name.
-    pub(super) fn guess_bodies(&self, game: &G, leg: &mut Leg<G>) -> Option<Vec<Explained<G>>> {
-        let known = (self.history.heard(), &self.history.told);
-        let (from, limits) = ((leg.from.0, &leg.from.1), (leg.unplaced, leg.honest));
-        let is_goal = |it: &G::State| same::<G>(it, &leg.to);
-        let (steps, _) =
-            find_path_by_guesses(game, known, from, (&mut leg.ticks, limits), &is_goal)?;
-        Some(std::mem::take(&mut leg.ticks).into_iter().zip(steps).collect())
+    /// Gives each step the offers that its leader has told of, or else the one that its input names.
+    /// Where leaders cannot tell, a way with marks goes by all that clients have heard.
+    pub(super) fn give_offers(&self, game: &G, leg: &mut Leg<G>) {
+        let (history, (start, from)) = (&self.history, &leg.from);
+        let all_heard = (history.told.is_silent() && are_marked(game, from, &leg.to))
+            .then(|| Bodies::full(history.heard().offers().all().iter().cloned()));
+        for (options, nth) in leg.ticks.iter_mut().zip(1..) {
+            options.bodies = all_heard.as_ref().unwrap_or(history.bodies_for(*start + nth)).clone();
+        }
     }
 
     /// Whether a replay that has failed may have lacked an offer.
     pub(super) fn may_lack_offers(&self, game: &G, leg: &Leg<G>) -> bool {
-        let ((start, from), end) = (&leg.from, leg.from.0 + leg.ticks.len() as u64);
-        let known = (self.history.heard(), &self.history.told);
-        may_lack_offers(game, known, [(*start, from), (end, &leg.to)], leg.honest)
+        let (known, (start, from)) = ((self.history.heard(), &self.history.told), &leg.from);
+        may_lack_offers(game, known, [(*start, from), (leg.end(), &leg.to)], leg.honest)
     }
 
     pub(super) fn put_off(&mut self, leg: Leg<G>) {
@@ -43,23 +63,32 @@ impl<G: Playtest> Chain<G> {
         self.unexplained.insert(0, leg);
     }
 
-    /// Another offer has been heard. Gives the verdict on each state that this has decided.
-    pub fn explain_again(&mut self, game: &G) -> Vec<(Tick, Verdict)> {
-        let mut verdicts = Vec::new();
-        for mut leg in std::mem::take(&mut self.unexplained) {
-            let (start, end) = (leg.from.0, leg.from.0 + leg.ticks.len() as u64);
-            if self.guess_bodies(game, &mut leg).is_some() {
-                verdicts.push((end, Ok(())));
-            } else if !self.may_lack_offers(game, &leg)
-                && leg.honest
-                && leg.ticks.iter().all(|it| it.world_updates.is_empty())
-            {
-                let detail = format!("no offers that were logged lead here from tick {start}");
-                verdicts.push((end, broken(Promise::C1, detail)));
-            } else {
-                self.unexplained.push(leg);
+    /// The offer of this `date` has been heard. Gives the verdict on each state that this has decided.
+    pub fn explain_again(&mut self, game: &G, date: WorldTime) -> Vec<(Tick, Verdict)> {
+        let (mut verdicts, mut legs) = (Vec::new(), std::mem::take(&mut self.unexplained));
+        legs.retain_mut(|leg| {
+            if !leg.may_know(game, date) {
+                return true;
             }
-        }
+            self.give_offers(game, leg);
+            let verdict = match leg.find_path(game, &leg.from.1) {
+                Path::Found(..) => Ok(()),
+                Path::None
+                    if !self.may_lack_offers(game, leg)
+                        && leg.ticks.iter().all(|it| it.world_updates.is_empty()) =>
+                {
+                    let start = leg.from.0;
+                    broken(
+                        Promise::C1,
+                        format!("no offers that were logged lead here from tick {start}"),
+                    )
+                }
+                Path::None | Path::TooMany => return true,
+            };
+            verdicts.push((leg.end(), verdict));
+            false
+        });
+        self.unexplained = legs;
         verdicts
     }
 }

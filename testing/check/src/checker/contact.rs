@@ -6,7 +6,7 @@ use surefoot_wire::codec::Reader;
 use surefoot_wire::{Rejected, offer};
 
 use super::Checker;
-use crate::bodies::{Bodies, are_marked};
+use crate::bodies::are_marked;
 use crate::record::Entry;
 use crate::search::same;
 use crate::violation::{Objection, Verdict, broken};
@@ -37,8 +37,9 @@ impl<G: Playtest> Checker<G> {
             Entry::Offer { offer: bytes }
         });
         audit.judge(session, head, self.check_offer(&dated));
+        let date = dated.date;
         self.chain.history.hear(dated);
-        for (tick, verdict) in self.chain.explain_again(&audit.game) {
+        for (tick, verdict) in self.chain.explain_again(&audit.game, date) {
             audit.reopen(Undecided::OffersUntold, self.profile.honest);
             self.conclude(audit, tick, verdict);
         }
@@ -115,9 +116,13 @@ impl<G: Playtest> Checker<G> {
     }
 
     /// Takes what leaders have written of the session, if the way from the head to `state` has a mark.
+    /// It also does so if it has been told of steps ahead, which a takeover may have undone since.
     #[inline(always)]
     pub(super) fn fetch_marked_steps(&mut self, audit: &mut Audit<G>, state: &G::State) {
-        if are_marked(&*audit.game, &self.chain.state, state)
+        let (game, head) = (&*audit.game, self.chain.tick);
+        if game.contact().is_some()
+            && (are_marked(game, &self.chain.state, state)
+                || self.chain.history.told.after(head).next().is_some())
             && let Some(steps) = audit.marked_steps.as_ref().map(|it| it.take(self.session))
         {
             self.marked_steps_told(audit, steps).expect("they have been read once");
@@ -132,16 +137,13 @@ impl<G: Playtest> Checker<G> {
     ) -> Result<(), Rejected> {
         let mut reader = Reader::new(&steps);
         while !reader.is_empty() {
-            let (_, tick, offers) = offer::read_marked_step(&mut reader)?;
-            self.offers_told(tick, &offers);
+            let (_, epoch, tick, offers) = offer::read_marked_step(&mut reader)?;
+            self.chain.history.told.insert((epoch, tick), &offers);
         }
-        audit.note(Some(self.session), || Entry::MarkedSteps { steps });
+        if !steps.is_empty() {
+            audit.note(Some(self.session), || Entry::MarkedSteps { steps });
+        }
         Ok(())
-    }
-
-    /// Notes what a leader says that the step for `tick` went by.
-    pub(super) fn offers_told(&mut self, tick: Tick, offers: &[DatedOffer]) {
-        self.chain.history.told.entry(tick).or_default().push(Bodies::full(offers.iter().cloned()));
     }
 }
 

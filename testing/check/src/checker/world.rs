@@ -22,7 +22,7 @@ impl<G: Playtest> Checker<G> {
             self.chain.history.told_fillers.insert(step.tick);
         }
         if audit.game.contact().is_some() {
-            self.offers_told(step.tick, &step.offers);
+            self.chain.history.told.insert((step.epoch, step.tick), &step.offers);
         }
         let Some(states) = &step.states else { return };
         let [before, after] = states.each_ref().map(|it| pod_read_unaligned(it));

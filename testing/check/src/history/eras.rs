@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use surefoot_game::{Game, Playtest, Tick, Zeroable};
+use surefoot_game::{Playtest, Tick, Zeroable};
 
 use super::{History, Stretch};
-use crate::bodies::{Bodies, Told, find_path_by_guesses, may_lack_offers};
+use crate::bodies::{Bodies, Told, may_lack_offers};
 use crate::chain::check_limits;
 use crate::listed::Applied;
 use crate::search::{MAX_UNSEEN_STEPS, Options, Path, Step, find_path, same};
@@ -37,14 +37,9 @@ impl<G: Playtest> History<G> {
         stretch.world_updates = self.briefings.between(game, (tick, state), goal);
         stretch.replay(game, &mut end, tick, next.start);
         if !same::<G>(&end, goal.1) {
-            let (known, mut ticks) = ((&next.heard, &self.told), stretch.options(tick, goal.0));
-            let (way, is_goal) = ((&mut ticks[..], (0, true)), |it: &_| same::<G>(it, goal.1));
-            if find_path_by_guesses(game, known, (tick, state), way, &is_goal).is_none() {
-                self.briefings.check_all_told(game, (tick, state), goal)?;
-                check_all_known(game, known, [(tick, state), goal], commands)?;
-                return broken(Promise::S1, format!("tick {} does not extend it", next.start));
-            }
-            stretch.marked = bodies_after(tick, ticks);
+            self.briefings.check_all_told(game, (tick, state), goal)?;
+            check_all_known(game, (&next.heard, &self.told), [(tick, state), goal], commands)?;
+            return broken(Promise::S1, format!("tick {} does not extend it", next.start));
         }
         let later = self.stretch_mut(stretch.end());
         later.into_iter().for_each(|(it, ..)| it.begins_era = false);
@@ -85,8 +80,7 @@ impl<G: Playtest> History<G> {
             payloads: last.rivals.iter().filter(|it| it.0 == at).map(|it| it.1).collect(),
             is_told_filler: told.contains(&at),
         };
-        let mut ticks =
-            Vec::from_iter((1..=steps.min(MAX_UNSEEN_STEPS)).map(|nth| options(end + nth)));
+        let ticks = Vec::from_iter((1..=steps.min(MAX_UNSEEN_STEPS)).map(|nth| options(end + nth)));
         let unsent = ticks.iter().filter(|it| it.payloads.is_empty()).count() as u64;
         let unplaced = fillers.checked_sub(known + unsent);
         let Some(unplaced) =
@@ -98,17 +92,10 @@ impl<G: Playtest> History<G> {
         match find_path(game, &from, &ticks, limits, &is_goal) {
             Path::Found(steps, _) => last.steps.extend(steps),
             Path::None => {
-                let (offers, way) = ((&last.heard, told_offers), (&mut ticks[..], limits));
-                let Some((steps, _)) =
-                    find_path_by_guesses(game, offers, (end, &from), way, &is_goal)
-                else {
-                    briefings.check_all_told(game, (end, &from), (tick, state))?;
-                    check_all_known(game, offers, [(end, &from), (tick, state)], commands)?;
-                    return broken(Promise::S1, format!("it does not extend tick {end}"));
-                };
-                last.steps.extend(steps);
-                last.marked.retain(|it| it.0 <= end);
-                last.marked.extend(bodies_after(end, ticks));
+                let ends @ [start, end_state] = [(end, &from), (tick, state)];
+                briefings.check_all_told(game, start, end_state)?;
+                check_all_known(game, (&last.heard, told_offers), ends, commands)?;
+                return broken(Promise::S1, format!("it does not extend tick {end}"));
             }
             Path::TooMany => return Err(Objection::Undecided(Undecided::TooManyPaths)),
         }
@@ -118,15 +105,11 @@ impl<G: Playtest> History<G> {
         Ok(())
     }
 
-    /// The last that leaders have told of each step after `from`, up to `to`.
+    /// What leaders have told of each step after `from`, up to `to`.
     fn told_within(&self, from: Tick, to: Tick) -> Vec<(Tick, Bodies)> {
-        let within = self.told.range(from + 1..).take_while(|(tick, _)| **tick <= to);
-        within.map(|(tick, _)| (*tick, self.likeliest_bodies(*tick).clone())).collect()
+        let within = self.told.after(from).take_while(|(tick, _)| *tick <= to);
+        within.map(|(tick, bodies)| (tick, bodies.clone())).collect()
     }
-}
-
-fn bodies_after<G: Game>(from: Tick, ticks: Vec<Options<G>>) -> Vec<(Tick, Bodies)> {
-    ticks.into_iter().zip(1..).map(|(it, nth)| (from + nth, it.bodies)).collect()
 }
 
 /// For a replay that has failed: if it may have lacked an offer, only the game's limits can judge it.

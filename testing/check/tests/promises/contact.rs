@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use hockey::{Hockey, State};
-use surefoot_check::{Audit, Checker, MarkedSteps, Promise, check_lines};
+use surefoot_check::{Audit, Checker, MarkedSteps, Profile, Promise, check_lines};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{
@@ -43,23 +43,33 @@ enum Outcome {
 
 /// A skater who has gone is pushed along by another. Gives each state, and what the leader writes.
 fn pushed(game: &Hockey, first: Tick) -> (Vec<State>, Vec<u8>) {
+    pushed_from(game, (Epoch(1), first), 0, |_| Some(500))
+}
+
+/// The same, from a leader that takes over after `taken_at` steps. Each offer has the other where `gap_mm` says.
+fn pushed_from(
+    game: &Hockey,
+    (epoch, first): (Epoch, Tick),
+    taken_at: u64,
+    gap_mm: impl Fn(u64) -> Option<i64>,
+) -> (Vec<State>, Vec<u8>) {
     let (mut states, mut written, mut offers) =
         (vec![game.spawn(SESSION)], Vec::new(), Offers::NONE);
     for nth in 1..=STEPS {
         let mut state = states[nth as usize - 1];
-        if nth % 5 == 1 {
+        if let Some(gap_mm) = gap_mm(nth).filter(|_| nth % 5 == 1) {
             let (time, position_mm) = (state.world.now(), game.position(&state));
             let own = OfferedBody { session: SESSION, time, position_mm, body: Body::default() };
             let mut pusher = OfferedBody { session: SessionId(1), ..own };
-            pusher.position_mm[0] += 500;
+            pusher.position_mm[0] += gap_mm;
             let offer = Offer { own, bodies: vec![pusher], fence: None };
             offers.insert(offers.date(offer, time + 1));
         }
         let (filler, marks) = (game.filler(&state), state.touch.marks());
         offers.step(game, &mut state, &filler, Knowledge::Full);
-        if state.touch.marks() != marks {
+        if nth == taken_at + 1 || nth > taken_at && state.touch.marks() != marks {
             let used = Vec::from_iter(offers.used_for(game, &state).into_iter().flatten());
-            offer::write_marked_step(&mut written, (SESSION, first + nth), &used);
+            offer::write_marked_step(&mut written, (SESSION, epoch, first + nth), &used);
         }
         states.push(state);
     }
@@ -85,16 +95,7 @@ fn judge(shown: Shown, is_told: bool, off_by_mm: i32) -> Outcome {
     let mut checker = Checker::new(&mut audit, SESSION, HONEST);
     checker.client_started(&mut audit, Time(0), 0);
     let mut hear = |first: Tick, nth: u64| {
-        let account = Account { tick: first + nth, fillers: nth, ..Account::default() };
-        let marks = Vec::from_iter(
-            (nth > 0).then(|| Mark::Fillers { first: first + 1, last: first + nth }),
-        );
-        let (key, state, mut packet) = (Key([1; 16]), bytes_of(&states[nth as usize]), Vec::new());
-        Outgoing { account, marks: &marks, state, payload: Payload::Whole }
-            .write(Downlink { key: &key, epoch: Epoch(1), number: 0 }, &mut packet);
-        let reply = Reply::open(&mut packet, &key, &Newest::default()).unwrap();
-        let server = ([127, 0, 0, 1], 1).into();
-        checker.client_event(&mut audit, NOW, 0, server, &Event::Heard(&reply, None));
+        reply((&mut checker, &mut audit), (Epoch(1), first, nth), &states[nth as usize])
     };
     hear(Tick(0), 0);
     match shown {
@@ -111,6 +112,26 @@ fn judge(shown: Shown, is_told: bool, off_by_mm: i32) -> Outcome {
             checker.read_back(&mut audit, NOW, NOW, Some(&player(late, &states[late as usize])))
         }
     }
+    outcome(checker, audit)
+}
+
+/// Has the client hear the state after `nth` fillers.
+fn reply(
+    (checker, audit): (&mut Checker<Hockey>, &mut Audit<Hockey>),
+    (epoch, first, nth): (Epoch, Tick, u64),
+    state: &State,
+) {
+    let account = Account { tick: first + nth, fillers: nth, ..Account::default() };
+    let marks =
+        Vec::from_iter((nth > 0).then(|| Mark::Fillers { first: first + 1, last: first + nth }));
+    let (key, mut packet) = (Key([1; 16]), Vec::new());
+    Outgoing { account, marks: &marks, state: bytes_of(state), payload: Payload::Whole }
+        .write(Downlink { key: &key, epoch, number: 0 }, &mut packet);
+    let reply = Reply::open(&mut packet, &key, &Newest::default()).unwrap();
+    checker.client_event(audit, NOW, 0, ([127, 0, 0, 1], 1).into(), &Event::Heard(&reply, None));
+}
+
+fn outcome(mut checker: Checker<Hockey>, mut audit: Audit<Hockey>) -> Outcome {
     checker.finish(&mut audit);
     let findings = audit.findings().clone();
     assert_eq!(check_lines::<Hockey>(&audit.take_record()).unwrap(), findings);
@@ -165,5 +186,66 @@ fn the_limits_of_motion_judge_it_all_the_same() {
         [Shown::InAReply, Shown::ByARead, Shown::BeforeItsErasFirst, Shown::AfterItsEraEnded]
     {
         assert_eq!(judge(shown, false, 50_000), Outcome::Breaks(Promise::S5), "{shown:?}");
+    }
+}
+
+/// A leader is deposed after 20 steps, and steps on among other offers than its successor's. The client then
+/// hears the state that `pick` makes of the two leaders' last ones.
+fn judge_failover(
+    successors_gap_mm: Option<i64>,
+    is_read_early: bool,
+    pick: fn([State; 2]) -> State,
+) -> Outcome {
+    const TAKEN_AT: u64 = 20;
+    let (game, folder) = (Loaded::<Hockey>::new(0), tempfile::tempdir().unwrap());
+    let gap_mm = |later| move |nth| if nth > TAKEN_AT { later } else { Some(700) };
+    let (deposed, old) = pushed_from(&game, (Epoch(1), Tick(0)), 0, gap_mm(Some(-500)));
+    let (saved, new) = pushed_from(&game, (Epoch(2), Tick(0)), TAKEN_AT, gap_mm(successors_gap_mm));
+    assert_ne!(deposed[STEPS as usize].position, saved[STEPS as usize].position);
+
+    let mut audit = Audit::recording(&game);
+    audit.read_marked_steps(Arc::new(MarkedSteps::new(folder.path().into())));
+    let mut checker = Checker::new(&mut audit, SESSION, HONEST);
+    checker.client_started(&mut audit, Time(0), 0);
+    fs::write(folder.path().join("old"), old).unwrap();
+    for nth in [0, 10].into_iter().take(1 + usize::from(is_read_early)) {
+        reply((&mut checker, &mut audit), (Epoch(1), Tick(0), nth), &saved[nth as usize]);
+    }
+    fs::write(folder.path().join("new"), new).unwrap();
+    let last = pick([deposed, saved].map(|it| it[STEPS as usize]));
+    reply((&mut checker, &mut audit), (Epoch(2), Tick(0), STEPS), &last);
+    outcome(checker, audit)
+}
+
+#[test]
+fn after_a_failover_only_the_successors_steps_replay() {
+    for case in [None, Some(500)] {
+        for is_read_early in [false, true] {
+            let judge = |pick| judge_failover(case, is_read_early, pick);
+            assert_eq!(judge(|[_, saved]| saved), Outcome::Passes, "{case:?}");
+            assert_eq!(judge(|[deposed, _]| deposed), Outcome::Breaks(Promise::S1), "{case:?}");
+            let moved = |[_, mut saved]: [State; 2]| {
+                saved.position[1] += 1;
+                saved
+            };
+            assert_eq!(judge(moved), Outcome::Breaks(Promise::S1), "{case:?}");
+        }
+    }
+}
+
+/// No offer has been made, so none can be missing.
+#[test]
+fn a_cheats_wrong_state_is_not_excused_by_offers_that_it_cannot_have_seen() {
+    let game = Loaded::<Hockey>::new(0);
+    for (off_by_mm, expected) in [(0, Outcome::Passes), (1, Outcome::Breaks(Promise::S5))] {
+        let (mut states, _) = pushed_from(&game, (Epoch(1), Tick(0)), 0, |_| None);
+        states[30].position[1] += off_by_mm;
+        let mut audit = Audit::recording(&game);
+        let mut checker = Checker::new(&mut audit, SESSION, Profile { honest: false, ..HONEST });
+        checker.client_started(&mut audit, Time(0), 0);
+        for nth in [0, 30] {
+            reply((&mut checker, &mut audit), (Epoch(1), Tick(0), nth), &states[nth as usize]);
+        }
+        assert_eq!(outcome(checker, audit), expected);
     }
 }

@@ -52,6 +52,7 @@ fn alternate(is_told: bool, then: fn(&mut Rig)) -> (u64, u64) {
             let tick = rig.owner.account.tick;
             let step = ToldStep {
                 session: SESSION,
+                epoch: surefoot_wire::Epoch(1),
                 tick,
                 is_filler: is_told,
                 states: None,

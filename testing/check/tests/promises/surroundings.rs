@@ -53,6 +53,7 @@ fn judge_told(
                 let states = Some([before, bytes_of(&state).into()]);
                 let step = ToldStep {
                     session: SESSION,
+                    epoch: Epoch(1),
                     tick,
                     is_filler: false,
                     states,
@@ -146,7 +147,14 @@ fn judge_unseen_era(spoil: fn(&mut State)) -> Findings {
     checker.step_told(
         &audit,
         now,
-        &ToldStep { session: SESSION, tick, is_filler: true, states, offers: Vec::new() },
+        &ToldStep {
+            session: SESSION,
+            epoch: Epoch(1),
+            tick,
+            is_filler: true,
+            states,
+            offers: Vec::new(),
+        },
     );
     (0..50).for_each(|_| game.step(&mut state, &rest));
     spoil(&mut state);

@@ -32,8 +32,11 @@ impl Needs {
         let aims_at = |target| scenario.faults.iter().any(|it| it.target == target);
         check_fleet(&options.fleet)?;
         Relays::check(&options.fleet.route, scenario)?;
-        rig::check_views(play.views, scenario)?;
-        ensure!(play.views == 0 || options.fleet.io == Io::Sockets, "--views needs --io sockets");
+        rig::check_views(play.view_servers(), scenario)?;
+        ensure!(
+            play.view_servers() == 0 || options.fleet.io == Io::Sockets,
+            "--views needs --io sockets"
+        );
 
         check_zones(scenario, options)?;
         let needs_etcd =
@@ -64,7 +67,7 @@ impl Needs {
         let offered = scenario.sizes(play.sessions).iter().sum();
         let demand = options.fleet.demand(count(Action::Add), offered);
         let demand = Demand {
-            views: play.views.into(),
+            views: play.view_servers().into(),
             view_cores: rig::view_cores(play, scenario),
             ..demand
         };

@@ -59,7 +59,11 @@ impl<G: Game> Player<'_, G> {
         }
         if self.stepper.marks(&self.cx.env.game) != marks {
             self.local.hot.note_unpredictable(self.stepper.session.tick);
+            self.write_for_checker();
             self.explain_mark();
+        } else if self.cx.env.game.contact().is_some() && !self.local.is_in_marked_steps {
+            // A leader's first step tells the checker from which tick on a deposed one's are void.
+            self.write_for_checker();
         }
         let (id, tick) = (self.stepper.session.id, self.stepper.session.tick);
         if is_traced(id, tick) && input.is_some() {
@@ -85,15 +89,22 @@ impl<G: Game> Player<'_, G> {
         }
     }
 
+    /// Writes down the offers that the step just made went by, if a checker wants them.
+    #[cold]
+    fn write_for_checker(&mut self) {
+        self.local.is_in_marked_steps = true;
+        if let Some(out) = &mut self.cx.io.marked_steps {
+            let session = &self.stepper.session;
+            let used = session.offers.used_for(&*self.cx.env.game, &session.state);
+            let used = Vec::from_iter(used.into_iter().flatten());
+            offer::write_marked_step(out, (session.id, self.epoch, session.tick), &used);
+        }
+    }
+
     /// The step just made was marked. Its client needs the latest offer to replay that, and may have lost it.
     #[cold]
     fn explain_mark(&mut self) {
         let session = &self.stepper.session;
-        if let Some(out) = &mut self.cx.io.marked_steps {
-            let used = session.offers.used_for(&*self.cx.env.game, &session.state);
-            let used = Vec::from_iter(used.into_iter().flatten());
-            surefoot_wire::offer::write_marked_step(out, (session.id, session.tick), &used);
-        }
         let time = self.cx.env.game.surroundings().map(|it| it.time(bytes_of(&session.state)));
         if let Some(date) = time.and_then(|it| session.offers.latest_at(it)).map(|it| it.date)
             && std::mem::replace(&mut self.local.explained_offer, date) != date
