@@ -3,7 +3,7 @@
 //! A step that is not marked depends only on the offer that its input names, which an honest client holds.
 //! A marked one also depends on offers that may never reach a client, so its leader tells of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -108,8 +108,8 @@ impl Told {
     /// Leaders may tell in any order, but each tells of its own steps in order.
     pub fn insert(&mut self, (epoch, tick): (Epoch, Tick), offers: &[DatedOffer]) {
         let term = (tick.era(), epoch);
-        if !self.firsts.contains_key(&term) {
-            self.firsts.insert(term, tick);
+        if let btree_map::Entry::Vacant(first) = self.firsts.entry(term) {
+            first.insert(tick);
             self.steps.retain(|at, (of, _)| *at < tick || *of > term);
         }
         if self.firsts.range((Excluded(term), Unbounded)).all(|(_, first)| tick < *first) {

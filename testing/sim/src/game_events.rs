@@ -24,8 +24,26 @@ pub(crate) struct GameEvents {
     told_of_gaps: BTreeSet<ShardId>,
     /// When each shard first confirmed that it has the backup's events, in the era of a restore.
     carried: BTreeMap<(ShardId, Era), Time>,
+    /// What each shard has yet to take from an earlier cluster, with the adoption's era. It shows no event until then.
+    pub awaited: BTreeMap<ShardId, (Era, CarriedEvents)>,
+    adopted_in: Era,
+    /// Whether the backend reads nothing.
+    pub is_away: bool,
     /// Whether the rules have reset a state's events. A state then no longer says how many led to it.
     pub are_reset: Arc<AtomicBool>,
+}
+
+impl GameEvents {
+    pub fn has_had(&self, event: &Event) -> bool {
+        self.ledger.check_given(event).is_ok()
+    }
+
+    /// Keeps only the ledger. Gives what the shards had yet to take.
+    pub fn leave_cluster(&mut self) -> BTreeMap<ShardId, (Era, CarriedEvents)> {
+        let GameEvents { ledger, awaited, .. } = std::mem::take(self);
+        self.ledger = ledger;
+        awaited
+    }
 }
 
 /// What a backup holds for a shard: more than a page, of a player who is no other shard's or restore's.
@@ -53,14 +71,26 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn note_game_events_carried(&mut self, shard: ShardId, era: Era) {
-        self.game_events.carried.entry((shard, era)).or_insert(self.now);
+        let GameEvents { awaited, adopted_in, carried, .. } = &mut self.game_events;
+        if awaited.remove(&shard).is_some() {
+            *adopted_in = era;
+        } else if era != *adopted_in {
+            carried.entry((shard, era)).or_insert(self.now);
+        }
     }
 
     /// Called at each inspection.
     pub fn poll_game_events(&mut self) {
         for shard in (0..self.game.events().map_or(0, |_| self.plan.shards)).map(ShardId) {
             let after = self.game_events.cursors.get(&shard).copied().unwrap_or_default();
-            self.ask(shard, Request::Events { shard, after, limit: PAGE_EVENTS }, None);
+            let request = match self.game_events.awaited.get(&shard).cloned() {
+                Some((era, all)) => {
+                    Request::CarryEvents { shard, era, carried: all.into(), may_be_late: false }
+                }
+                None if self.game_events.is_away => continue,
+                None => Request::Events { shard, after, limit: PAGE_EVENTS },
+            };
+            self.ask(shard, request, None);
         }
     }
 
@@ -69,7 +99,7 @@ impl<G: Playtest> World<G> {
         (shard, asked_at): (ShardId, Time),
         page: &EventPage,
     ) -> Result<(), Violation> {
-        let GameEvents { ledger, cursors, told_of_gaps, carried, are_reset } =
+        let GameEvents { ledger, cursors, told_of_gaps, carried, are_reset, .. } =
             &mut self.game_events;
         if page.dropped > 0 || page.follows_loss {
             told_of_gaps.insert(shard);

@@ -34,6 +34,11 @@ impl<G: Playtest> Simulator<G> {
         self.run_plan(seed, Plan::draw(&self.fixed, &mut rng), rng)
     }
 
+    /// Runs three clusters in turn, which carry the backend's unread events from each to the next.
+    pub fn run_chain(&self, seed: u64) -> Outcome {
+        crate::chain::run(&self.game, &self.fixed, seed)
+    }
+
     fn run_plan(&self, seed: u64, plan: Plan, rng: Rng) -> Outcome {
         let outcome = Outcome::new(seed, &plan);
         if plan.story == Story::Figures {

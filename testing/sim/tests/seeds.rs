@@ -320,6 +320,22 @@ fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
 }
 
 #[test]
+fn unread_events_outlast_a_chain_of_clusters() {
+    for followers in [None, Some(3)] {
+        let simulator = Simulator::<puck::Puck>::new(Fixed { followers, ..Fixed::default() });
+        let carried = std::sync::atomic::AtomicU64::new(0);
+        let summary = surefoot_sim::sweep(0..100, 1, |seed| {
+            let outcome = simulator.run_chain(seed);
+            carried.fetch_add(outcome.game_events, std::sync::atomic::Ordering::Relaxed);
+            outcome
+        });
+        assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+        println!("{carried:?} events were carried");
+        assert!(carried.into_inner() > 100);
+    }
+}
+
+#[test]
 fn no_player_goes_back_to_an_earlier_fact_although_heirs_are_often_behind() {
     let fixed = Fixed { busy_facts: true, ..Fixed::default() };
     let summary = Simulator::<puck::Puck>::new(fixed).sweep(0..200, 1);

@@ -113,14 +113,9 @@ impl SaveDisks {
             check_latest(&adopted, &confirmed()?, remedy)?;
         }
         let missing = usize::from(old.shards) - shards.len();
-        let absent = Absent::find(&self.disks, old.id, &given);
-        let missing_servers = absent.as_ref().map_or(usize::MAX, Absent::count_servers);
-        if !self.others_are_lost {
-            absent?.check_none(missing)?;
-        }
-        let mut events =
-            BTreeMap::from_iter(shards.iter().map(|it| (it.shard, it.events(missing_servers))));
-        events.retain(|_, it| *it != RescuedEvents::default());
+        let missing_servers = self.count_missing_servers(old.id, &given, missing)?;
+        let events = shards.iter().map(|it| (it.shard, it.events(missing_servers)));
+        let events = BTreeMap::from_iter(events.filter(|it| it.1 != RescuedEvents::default()));
         hand_on_quarantines(&coordinator, &shards)?;
         shards.retain(|it| it.rows.len() + it.rewound.len() > 0 || events.contains_key(&it.shard));
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
@@ -150,6 +145,21 @@ impl SaveDisks {
             left_out.join(", ")
         );
         Ok(())
+    }
+
+    /// Fails if anything is missing, unless the operator has said that it is lost.
+    fn count_missing_servers(
+        &self,
+        cluster: u64,
+        given: &BTreeSet<WorkerId>,
+        missing_shards: usize,
+    ) -> Result<usize> {
+        let absent = Absent::find(&self.disks, cluster, given);
+        let count = absent.as_ref().map_or(usize::MAX, Absent::count_servers);
+        if !self.others_are_lost {
+            absent?.check_none(missing_shards)?;
+        }
+        Ok(count)
     }
 }
 

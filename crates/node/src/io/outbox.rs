@@ -95,7 +95,7 @@ pub struct ToldStep {
     /// Whose step it is.
     pub session: SessionId,
     /// Its leader's.
-    pub epoch: Epoch,
+    pub epoch: surefoot_wire::Epoch,
     /// Its tick.
     pub tick: Tick,
     /// Whether it had no input.
