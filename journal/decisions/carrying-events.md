@@ -27,12 +27,24 @@ One entry of the log puts a batch in front of the shard's own events, and sorts 
 | In etcd | Up to 4,096 events for each shard, in a map that every server holds. A backend that reads none fills every shard |
 | In the players' rows | An offline player's row is never read |
 | A new kind of request from leaders to the store | It touches every login's path, in three stores, for something that happens once |
-| **A table in the store, and a note in the coordinator of the shards that have a row there** | A server reads the row when it is first asked for that shard's events, and shows none until then. No other cluster needs the store to give events |
+| **A table in the store, and a note in the coordinator of the shards that have a row there** | The leader's server reads the row as soon as the shard has written to the store, and none of its events is shown until then. No other cluster needs the store to give events |
 
 The table is dropped when it is empty, because `pg_restore --clean` fails on a table that its dump lacks.
 
-An event may be shown only once its state is saved. With every disk, the best replica's log is the truth, and its states are written. Without some, it may be a deposed leader's, whose last ticks had other events. So then an event is carried only if two replicas hold it, or its player has since gone to the store. The rest are counted as a gap.
-The first rule had only the two replicas. Its test failed in 3 runs of 5, because replica sets shrink to two while servers stop.
+An event may be shown only once its state is saved. With every disk, the best replica's log is the truth, and its states are written. Without some, it may be a deposed leader's, whose last ticks had other events. A successor commits nothing without a second server, so that takes two missing disks. With two or more missing, an event is carried only if its player has since gone to the store. The rest are counted as a gap.
+An earlier rule also carried what two replicas held, which [was unsound](../bugs/unsaved-events-rescued.md).
+
+## Repeats, merges and a store that goes back
+
+At first a later run replaced the row, and a missing row read as no events. That [lost events in three ways](../bugs/second-rescue-drops-events.md). A row now has a part for each old cluster: its events, its own gap, and the keys of the events that could not be shown to be saved. Every command joins what it has to the row. A join is a union and a maximum, so order and repeats do not matter.
+
+| Option | Why not |
+| --- | --- |
+| A row for each old cluster, which a repeat replaces | A run with fewer disks would still replace a full one |
+| Append with `CarriedEvents::extend`, and call `dropped` an upper bound | A repeat with one disk would report as dropped the very events that then come |
+| One count in the coordinator for each shard | If the store loses one cluster's events and then gets another's, the second hide the loss |
+
+The coordinator has each part's count, so whatever the row lacks is reported as dropped. `save-disks` also writes once to each shard that has only events. That leaves the run's mark and raises the serial, so the store's usual check and `merge-store` cover the events too.
 
 ## Into the same cluster
 
@@ -62,4 +74,4 @@ Four real servers with PostgreSQL and 16 shards held 40,000 to 45,000 unread eve
 
 - A stop still writes no event to the store. `adopt-store` without the old disks loses them, says so, and the backend gets a gap.
 - A restore into fewer shards can exceed 4,096 for one. The excess is a gap.
-- The simulator runs the shard's part, with a made-up backup. Only tests on real servers run the way through the store.
+- The simulator's chains (`testing/sim/src/chain.rs`) run the real rescue, joins and shards. Only tests on real servers run the commands and the stores themselves.
