@@ -252,7 +252,10 @@ impl<G: Playtest> World<G> {
             self.breach("S1", format!("a server of shard {} changed its last loss", shard.0));
         } else if is_by_server && after.era > before.era {
             self.outcome.starts_from_seals += 1;
-            if self.plan.story == Story::Within || !(has_restarted || missed_word) {
+            // The coordinator may be a copy from between `adopt-store` and the first start.
+            let is_adopted =
+                before.active.is_none() && before.last_loss > Era(0) && !before.loss_accepted;
+            if self.plan.story == Story::Within || !(has_restarted || missed_word || is_adopted) {
                 self.breach("needless era", format!("a server of shard {} began one", shard.0));
             }
         }

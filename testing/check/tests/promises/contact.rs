@@ -189,26 +189,25 @@ fn the_limits_of_motion_judge_it_all_the_same() {
     }
 }
 
-/// A leader is deposed after 20 steps, and steps on among other offers than its successor's. The client then
+/// A leader is deposed after some steps, and steps on among other offers than its successor's. The client then
 /// hears the state that `pick` makes of the two leaders' last ones.
 fn judge_failover(
-    successors_gap_mm: Option<i64>,
+    (taken_at, successors_gap_mm): (u64, Option<i64>),
     is_read_early: bool,
     pick: fn([State; 2]) -> State,
 ) -> Outcome {
-    const TAKEN_AT: u64 = 20;
     let (game, folder) = (Loaded::<Hockey>::new(0), tempfile::tempdir().unwrap());
-    let gap_mm = |later| move |nth| if nth > TAKEN_AT { later } else { Some(700) };
+    let gap_mm = |later| move |nth| if nth > taken_at { later } else { Some(500) };
     let (deposed, old) = pushed_from(&game, (Epoch(1), Tick(0)), 0, gap_mm(Some(-500)));
-    let (saved, new) = pushed_from(&game, (Epoch(2), Tick(0)), TAKEN_AT, gap_mm(successors_gap_mm));
-    assert_ne!(deposed[STEPS as usize].position, saved[STEPS as usize].position);
+    let (saved, new) = pushed_from(&game, (Epoch(2), Tick(0)), taken_at, gap_mm(successors_gap_mm));
+    assert_ne!(bytes_of(&deposed[STEPS as usize]), bytes_of(&saved[STEPS as usize]));
 
     let mut audit = Audit::recording(&game);
     audit.read_marked_steps(Arc::new(MarkedSteps::new(folder.path().into())));
     let mut checker = Checker::new(&mut audit, SESSION, HONEST);
     checker.client_started(&mut audit, Time(0), 0);
     fs::write(folder.path().join("old"), old).unwrap();
-    for nth in [0, 10].into_iter().take(1 + usize::from(is_read_early)) {
+    for nth in [0, taken_at - 2].into_iter().take(1 + usize::from(is_read_early)) {
         reply((&mut checker, &mut audit), (Epoch(1), Tick(0), nth), &saved[nth as usize]);
     }
     fs::write(folder.path().join("new"), new).unwrap();
@@ -219,7 +218,8 @@ fn judge_failover(
 
 #[test]
 fn after_a_failover_only_the_successors_steps_replay() {
-    for case in [None, Some(500)] {
+    // Steps are marked from the 41st on, unless the offers have ceased.
+    for case in [(20, None), (45, None), (45, Some(500))] {
         for is_read_early in [false, true] {
             let judge = |pick| judge_failover(case, is_read_early, pick);
             assert_eq!(judge(|[_, saved]| saved), Outcome::Passes, "{case:?}");

@@ -385,3 +385,19 @@ fn a_deleted_players_events_are_a_gap_in_a_backup_which_two_restores_count_once(
     let (events, gaps, _) = read(&admin);
     assert_eq!((events, dropped(&gaps)), (others, deleted.len()));
 }
+
+#[test]
+#[should_panic(expected = "new-cluster-reuses-keys")]
+fn the_events_of_a_cluster_that_is_founded_anew_have_later_ticks_than_the_last_ones() {
+    let mut studio = Studio::new();
+    let [old, new] = [0, 4].map(|first_disk| {
+        let admin = studio.serve(server);
+        cross(&admin, 1);
+        let era = read(&admin).0[0].tick.era();
+        studio.crash();
+        set_the_cluster_aside(&studio, first_disk);
+        fs::remove_dir_all(studio.path("store")).unwrap();
+        era
+    });
+    assert!(new > old, "new-cluster-reuses-keys: both count their ticks in {old:?}");
+}
