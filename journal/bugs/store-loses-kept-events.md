@@ -6,7 +6,7 @@ Mended. It broke W2, and the promise that a store's lost write is detected. A te
 
 **The cause.** Only shards with players were marked as salvaged, and a shard took a missing row for one without events.
 
-**The mend.** Shards with events are marked too, and get one write, so the store is `behind`. The coordinator has the count of each cluster's events, and whatever the row lacks of that is reported as dropped. That also covers a damaged row, and a table that an operator has dropped.
+**The mend.** Shards with events are marked too, and get one write, so the store is `behind`. The coordinator has the count of each cluster's events, and those that the row lacks are reported as dropped. That also covers a damaged row, and a table that an operator has dropped.
 
 **Tests.** `events_that_the_store_has_lost_are_counted_as_dropped`, in `games/puck/bin/tests/world/unread_events.rs`.
 

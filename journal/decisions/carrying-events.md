@@ -36,15 +36,16 @@ An earlier rule also carried what two replicas held, which [was unsound](../bugs
 
 ## Repeats, merges and a store that goes back
 
-At first a later run replaced the row, and a missing row read as no events. That [lost events in three ways](../bugs/second-rescue-drops-events.md). A row now has a part for each old cluster: its events, its own gap, and the keys of the events that could not be shown to be saved. Every command joins what it has to the row. A join is a union and a maximum, so order and repeats do not matter.
+At first a later run replaced the row, and a missing row read as no events. That [lost events in three ways](../bugs/second-rescue-drops-events.md). A row now has a part for each old cluster: how far its best replica had got, that one's events and gap, and which of the events could not be shown to be saved. Every command joins what it has to the row. The better replica says which events there are, as it does for the players, and any run may prove one. So order and repeats do not matter.
 
 | Option | Why not |
 | --- | --- |
 | A row for each old cluster, which a repeat replaces | A run with fewer disks would still replace a full one |
 | Append with `CarriedEvents::extend`, and call `dropped` an upper bound | A repeat with one disk would report as dropped the very events that then come |
+| The union of all runs' events | Built first. Seed 44 of the chains, with three followers, had a run that lacked one disk give an event which the best replica lacks. A later run with that disk replaces the player's row, and a union would keep the event |
 | One count in the coordinator for each shard | If the store loses one cluster's events and then gets another's, the second hide the loss |
 
-The coordinator has each part's count, so whatever the row lacks is reported as dropped. `save-disks` also writes once to each shard that has only events. That leaves the run's mark and raises the serial, so the store's usual check and `merge-store` cover the events too.
+The coordinator has each part's count, so a part that the row lacks is reported as dropped. If the row still has an earlier run's part, `dropped` is an upper bound. `save-disks` also writes once to each shard that has only events. That leaves the run's mark and raises the serial, so the store's usual check and `merge-store` cover the events too.
 
 ## Into the same cluster
 

@@ -32,7 +32,7 @@ impl std::iter::Sum for EventBacklog {
 }
 
 /// An event's session, tick and index. Two clusters that were founded apart may use the same.
-pub type EventKey = (SessionId, Tick, u32);
+type EventKey = (SessionId, Tick, u32);
 
 /// One event. No other of its cluster has the same session, tick and index.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,8 +62,7 @@ impl Event {
         Event { session, tick, index, world_time, game_version: 0, bytes }
     }
 
-    /// What a backend tells a repeat by.
-    pub fn key(&self) -> EventKey {
+    fn key(&self) -> EventKey {
         (self.session, self.tick, self.index)
     }
 }

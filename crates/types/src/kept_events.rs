@@ -5,29 +5,46 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use surefoot_wire::Epoch;
 
-use crate::events::{CarriedEvents, Event, EventKey};
+use crate::events::{CarriedEvents, Event};
 
-/// What disks of one cluster held of a shard's unread events.
+/// How far a replica's log had got: its last epoch, and its length.
+pub type LogEnd = (Epoch, u64);
+
+/// A shard's unread events, by the best replica on some disks of one cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RescuedEvents {
+    /// That replica's.
+    #[serde(default)]
+    pub log_end: LogEnd,
     /// Those that may be given.
     pub events: Vec<Event>,
     /// How many the shard had dropped, of which the backend has yet to be told.
     pub dropped: u64,
     /// Those that these disks do not show to be saved. They are a gap, unless other disks do.
     #[serde(default)]
-    pub unproven: BTreeSet<EventKey>,
+    pub unproven: BTreeSet<Event>,
 }
 
 impl RescuedEvents {
-    fn join(&mut self, other: RescuedEvents) {
-        let mut known = BTreeSet::from_iter(self.events.iter().map(Event::key));
-        self.events.extend(other.events.into_iter().filter(|it| known.insert(it.key())));
-        self.unproven.extend(other.unproven);
-        self.unproven.retain(|it| !known.contains(it));
-        // Both count in one queue, and the later count includes all that the backend has not been told.
-        self.dropped = self.dropped.max(other.dropped);
+    /// Whether it has nothing to tell a backend.
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.gap() == 0
+    }
+
+    /// The better replica decides, as it does for the players' rows. An event that only the worse one has was
+    /// acknowledged, is counted as dropped, or was never saved. The worse one can still prove an event.
+    fn join(&mut self, mut other: RescuedEvents) {
+        if other.log_end > self.log_end {
+            std::mem::swap(self, &mut other);
+        } else if other.log_end == self.log_end {
+            let known = BTreeSet::from_iter(&self.events);
+            let all = other.events.iter().chain(&other.unproven);
+            self.unproven.extend(all.filter(|it| !known.contains(it)).cloned());
+            self.dropped = self.dropped.max(other.dropped);
+        }
+        self.events.extend(other.events.into_iter().filter(|it| self.unproven.remove(it)));
     }
 
     fn gap(&self) -> u64 {
@@ -39,10 +56,10 @@ impl RescuedEvents {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptEvents(BTreeMap<u64, RescuedEvents>);
 
-/// How many events of each cluster the store has been given for a shard, the dropped ones included.
-/// The coordinator has this, since the store may lose them.
+/// The best replica of each cluster that the store has been given for a shard, and how many events that had,
+/// the dropped ones included. The coordinator has this, since the store may lose them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeptCounts(BTreeMap<u64, u64>);
+pub struct KeptCounts(BTreeMap<u64, (LogEnd, u64)>);
 
 impl KeptEvents {
     /// Those of one cluster.
@@ -58,16 +75,14 @@ impl KeptEvents {
     /// What it accounts for.
     pub fn counts(&self) -> KeptCounts {
         let count = |it: &RescuedEvents| it.gap().saturating_add(it.events.len() as u64);
-        KeptCounts(self.0.iter().map(|(cluster, it)| (*cluster, count(it))).collect())
+        KeptCounts(self.0.iter().map(|(cluster, it)| (*cluster, (it.log_end, count(it)))).collect())
     }
 
-    /// What the shard takes. Whatever this lacks of the `promised` events counts as dropped.
+    /// What the shard takes. If this lacks a `promised` replica, all of that one's events count as dropped.
     pub fn into_carried(self, promised: &KeptCounts) -> CarriedEvents {
-        let held = self.counts().0;
-        let lack = |(cluster, count): (&u64, &u64)| {
-            count.saturating_sub(held.get(cluster).copied().unwrap_or(0))
-        };
-        let dropped = promised.0.iter().map(lack).fold(0, u64::saturating_add);
+        let is_lost = |cluster, end| self.0.get(cluster).is_none_or(|it| it.log_end < end);
+        let lost = promised.0.iter().filter(|(cluster, (end, _))| is_lost(*cluster, *end));
+        let dropped = lost.map(|(_, (_, count))| *count).fold(0, u64::saturating_add);
         let mut carried = CarriedEvents { events: Vec::new(), dropped };
         // A full shard drops the oldest, and a later cluster has later eras.
         let mut parts = Vec::from_iter(self.0.into_values());
@@ -80,7 +95,7 @@ impl KeptEvents {
 }
 
 impl KeptCounts {
-    /// Takes the higher count of each cluster.
+    /// Takes the better replica of each cluster.
     pub fn join(&mut self, other: KeptCounts) {
         for (cluster, count) in other.0 {
             let ours = self.0.entry(cluster).or_default();
@@ -99,16 +114,30 @@ mod tests {
         Event::blank(SessionId(1), Tick(tick), 0)
     }
 
-    fn run(cluster: u64, proven: &[u64], unproven: &[u64], dropped: u64) -> KeptEvents {
+    fn run(
+        (cluster, end): (u64, u64),
+        proven: &[u64],
+        unproven: &[u64],
+        dropped: u64,
+    ) -> KeptEvents {
         let events = proven.iter().copied().map(event).collect();
-        let unproven = unproven.iter().map(|it| event(*it).key()).collect();
-        KeptEvents::of(cluster, RescuedEvents { events, dropped, unproven })
+        let unproven = unproven.iter().copied().map(event).collect();
+        KeptEvents::of(
+            cluster,
+            RescuedEvents { log_end: (Epoch(1), end), events, dropped, unproven },
+        )
     }
 
     #[test]
     fn runs_give_the_same_in_any_order_and_however_often_they_are_repeated() {
-        let runs = [run(7, &[1, 2, 3], &[], 5), run(7, &[1], &[2, 3], 5), run(4, &[8], &[9], 2)];
-        for order in [[0, 1, 2, 2], [1, 0, 2, 1], [2, 1, 1, 0], [0, 2, 0, 1]] {
+        let runs = [
+            run((7, 90), &[1, 2, 3], &[], 5),
+            run((7, 90), &[1], &[2, 3], 5),
+            run((4, 10), &[8], &[9], 2),
+            // A worse replica, with an event that was acknowledged and one that was never saved.
+            run((7, 80), &[0, 1, 4], &[], 0),
+        ];
+        for order in [[0, 1, 2, 2, 3], [3, 1, 0, 2, 1], [2, 1, 3, 1, 0], [0, 3, 2, 0, 1]] {
             let mut kept = KeptEvents::default();
             order.into_iter().for_each(|nth| kept.join(runs[nth].clone()));
             let (promised, events) = (kept.counts(), [1, 2, 3, 8].map(event).into());
@@ -118,7 +147,7 @@ mod tests {
 
     #[test]
     fn what_the_store_has_lost_is_a_gap_though_it_has_other_events() {
-        let (lost, left) = (run(7, &[1, 2], &[3], 1), run(4, &[5, 6, 7, 8, 9], &[], 0));
+        let (lost, left) = (run((7, 90), &[1, 2], &[3], 1), run((4, 10), &[5, 6, 7, 8, 9], &[], 0));
         let mut promised = lost.counts();
         promised.join(left.counts());
         let carried = left.into_carried(&promised);

@@ -11,6 +11,8 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{DatedOffer, Era, Game, Knowledge, OFFER_LIFE_TICKS, Offers, Tick, WorldTime};
 use surefoot_wire::Epoch;
 
+use crate::Undecided;
+
 /// What one step knows of other players. It is cheap to clone.
 #[derive(Clone, Default)]
 pub(crate) struct Bodies {
@@ -147,15 +149,19 @@ fn marks_between<G: Game>(game: &G, from: &G::State, to: &G::State) -> u32 {
     marks(to).wrapping_sub(marks(from))
 }
 
-/// Whether a replay between two states, which has failed, may have lacked an offer.
-pub(crate) fn may_lack_offers<G: Game>(
+/// Which offer a replay between two states, which has failed, may have lacked.
+pub(crate) fn lack_of_offers<G: Game>(
     game: &G,
     (heard, told): (&Bodies, &Told),
     [(start, from), (end, to)]: [(Tick, &G::State); 2],
     honest: bool,
-) -> bool {
+) -> Option<Undecided> {
     let (marks, steps) = (marks_between(game, from, to), end.since(start));
     let told = told.after(start).take_while(|(tick, _)| *tick <= end).count() as u64;
+    if told < steps.min(marks.into()) {
+        return Some(Undecided::OffersUntold);
+    }
     // A cheat's step may be unmarked, and yet name an offer that it never received.
-    told < steps && (told < marks.into() || !honest && !heard.has_all_seen(game, from, to))
+    (told < steps && !honest && !heard.has_all_seen(game, from, to))
+        .then_some(Undecided::OfferUnheard)
 }

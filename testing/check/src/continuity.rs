@@ -9,7 +9,7 @@ use surefoot_game::{Playtest, Tick};
 use surefoot_wire::state::Account;
 
 use crate::Undecided;
-use crate::bodies::{are_marked, may_lack_offers};
+use crate::bodies::{are_marked, lack_of_offers};
 use crate::chain::Chain;
 use crate::listed::Applied;
 use crate::origin::MOST_FILLERS_BEFORE_REST;
@@ -105,11 +105,9 @@ impl<G: Playtest> Chain<G> {
                 Continuity::Undecided(Undecided::WorldUntold)
             }
             // The old era's unseen steps may have gone by offers that nobody has told of.
-            Continuity::Broken
-                if are_marked(game, from.1, state)
-                    && may_lack_offers(game, offers, [from, goal], false) =>
-            {
-                Continuity::Undecided(Undecided::OffersUntold)
+            Continuity::Broken if are_marked(game, from.1, state) => {
+                lack_of_offers(game, offers, [from, goal], false)
+                    .map_or(found, Continuity::Undecided)
             }
             found => found,
         }

@@ -101,23 +101,32 @@ impl Site {
         is_put_off: bool,
     ) -> Result<(), String> {
         let remains = if is_put_off { Vec::new() } else { std::mem::take(&mut self.unrescued) };
-        let mut runs = Vec::new();
+        let (mut runs, mut unsaved, mut promised) = (Vec::new(), Vec::new(), BTreeSet::new());
         for old in &remains {
             let saved = old.rescue(&*world.game, &vec![true; old.disks.len()]);
             let is_saved = |it: &Event| saved.values().any(|shard| shard.events.contains(it));
-            let mut is_whole = false;
+            let (mut is_whole, mut others) = (false, Vec::new());
             for _ in 0..rng.within(1..=3) {
                 let share = rng.one_of([1.0, 0.8, 0.4]);
                 let given = Vec::from_iter(old.disks.iter().map(|_| rng.chance(share)));
                 let run = old.rescue(&*world.game, &given);
-                let mut events = run.values().flat_map(|it| &it.events);
-                if let Some(it) = events.find(|it| !is_saved(it) && !self.backend.has_had(it)) {
-                    return Err(format!("a rescue from {given:?} gives the unsaved {it:?}"));
+                let missing = given.iter().filter(|it| !**it).count();
+                for event in run.values().flat_map(|it| &it.events) {
+                    if is_saved(event) {
+                        promised.insert(event.clone());
+                    } else if missing > 1 && !self.backend.has_had(event) {
+                        return Err(format!("a rescue from {given:?} gives the unsaved {event:?}"));
+                    } else {
+                        // The rescue saves its step, unless another has a better replica.
+                        others.push(event.clone());
+                    }
                 }
-                is_whole |= !given.contains(&false);
+                is_whole |= missing == 0;
                 runs.insert(rng.within(0..=runs.len()), (old.cluster.id, run));
             }
-            if !is_whole {
+            if is_whole {
+                unsaved.extend(others);
+            } else {
                 // The backend is told of the adoption's loss, and `save-disks` has been told of this one.
                 self.owed.retain(|it| !is_saved(it));
             }
@@ -126,11 +135,10 @@ impl Site {
         let mut counts = ByShard::<KeptCounts>::from_iter(
             self.store.iter().map(|(shard, it)| (*shard, it.counts())),
         );
-        let (mut promised, mut later_copies) = (BTreeSet::new(), Vec::new());
+        let mut later_copies = Vec::new();
         for (cluster, run) in runs {
             let standby = self.store.clone();
             for (shard, events) in run {
-                promised.extend(events.events.iter().cloned());
                 let kept = self.store.entry(shard).or_default();
                 kept.join(KeptEvents::of(cluster, events));
                 counts.entry(shard).or_default().join(kept.counts());
@@ -151,6 +159,10 @@ impl Site {
             let missing = Vec::from_iter(missing);
             if !missing.is_empty() && (lost == 0 || carried.dropped == 0) {
                 return Err(format!("{missing:?} are gone, and {} are dropped", carried.dropped));
+            }
+            if let Some(event) = carried.events.iter().find(|it| lost == 0 && unsaved.contains(it))
+            {
+                return Err(format!("{event:?} is kept, and the best replica lacks it"));
             }
             missing.into_iter().for_each(|it| _ = self.owed.remove(it));
             self.owed.extend(carried.events.iter().cloned());

@@ -114,8 +114,7 @@ impl SaveDisks {
         }
         let missing = usize::from(old.shards) - shards.len();
         let missing_servers = self.count_missing_servers(old.id, &given, missing)?;
-        let events = shards.iter().map(|it| (it.shard, it.events(missing_servers)));
-        let events = BTreeMap::from_iter(events.filter(|it| it.1 != RescuedEvents::default()));
+        let events = events_to_keep(&store, &found, &shards, missing_servers)?;
         hand_on_quarantines(&coordinator, &shards)?;
         shards.retain(|it| it.rows.len() + it.rewound.len() > 0 || events.contains_key(&it.shard));
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
@@ -161,6 +160,18 @@ impl SaveDisks {
         }
         Ok(count)
     }
+}
+
+/// A replica with none counts too, if an earlier run may have kept those of a worse one.
+fn events_to_keep(
+    store: &surefoot_store::Client,
+    found: &Description,
+    shards: &[Rescued],
+    missing_servers: usize,
+) -> Result<BTreeMap<ShardId, RescuedEvents>> {
+    let kept = store.shards_with_events(found.cluster.id)?;
+    let all = shards.iter().map(|it| (it.shard, it.events(missing_servers)));
+    Ok(all.filter(|(shard, events)| !events.is_empty() || kept.contains(shard)).collect())
 }
 
 /// Leaves the unread events in the store, from which each shard takes its own before it shows any.

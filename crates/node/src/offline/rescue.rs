@@ -46,6 +46,7 @@ pub struct Rescued {
     pub stored: Serial,
     /// The events that the backend had not acknowledged.
     unread: EventPage,
+    position: Position,
 }
 
 impl Rescued {
@@ -59,9 +60,9 @@ impl Rescued {
         // A player leaves the table only once the store has its state, which is then saved.
         let in_doubt = BTreeSet::from_iter(resident.filter(|_| missing_servers > 1));
         let mut events = self.unread.events.clone();
-        let unproven = events.extract_if(.., |it| in_doubt.contains(&it.session));
-        let unproven = unproven.map(|it| it.key()).collect();
-        RescuedEvents { events, dropped: self.unread.dropped, unproven }
+        let unproven = events.extract_if(.., |it| in_doubt.contains(&it.session)).collect();
+        let log_end = (self.position.epoch, self.position.offset.0);
+        RescuedEvents { log_end, events, dropped: self.unread.dropped, unproven }
     }
 }
 
@@ -148,7 +149,7 @@ impl<G: Game> Rescue<G> {
     /// Each shard that any disk held. `cluster` is the one that wrote the disks.
     pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
         let guard = Guard::new(size_of::<G::Input>());
-        let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
+        let rescue = |(shard, (position, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
             let incidents = sessions.quarantine.incidents.values();
             let incidents = incidents.filter(|it| it.call != Call::Replay).cloned().collect();
             let mut rescued = Rescued {
@@ -158,6 +159,7 @@ impl<G: Game> Rescue<G> {
                 incidents,
                 stored: sessions.stored,
                 unread: sessions.events.page(usize::MAX, Era(0), Era(0)),
+                position,
             };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);

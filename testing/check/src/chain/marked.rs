@@ -4,10 +4,10 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Playtest, Tick, WorldTime};
 
 use super::Chain;
-use crate::Promise;
-use crate::bodies::{Bodies, are_marked, may_lack_offers};
+use crate::bodies::{Bodies, are_marked, lack_of_offers};
 use crate::search::{Options, Path, find_path, same};
 use crate::violation::{Verdict, broken};
+use crate::{Promise, Undecided};
 
 /// An offer that has not come by the time that so many later states lack theirs is lost.
 const MOST_UNEXPLAINED: usize = 16;
@@ -52,21 +52,22 @@ impl<G: Playtest> Chain<G> {
         }
     }
 
-    /// Whether a replay that has failed may have lacked an offer.
-    pub(super) fn may_lack_offers(&self, game: &G, leg: &Leg<G>) -> bool {
+    /// Which offer a replay that has failed may have lacked.
+    pub(super) fn lack_of_offers(&self, game: &G, leg: &Leg<G>) -> Option<Undecided> {
         let (known, (start, from)) = ((self.history.heard(), &self.history.told), &leg.from);
-        may_lack_offers(game, known, [(*start, from), (leg.end(), &leg.to)], leg.honest)
+        lack_of_offers(game, known, [(*start, from), (leg.end(), &leg.to)], leg.honest)
     }
 
-    pub(super) fn put_off(&mut self, leg: Leg<G>) {
+    pub(super) fn put_off(&mut self, leg: Leg<G>, why: Undecided) {
         self.unexplained.truncate(MOST_UNEXPLAINED);
-        self.unexplained.insert(0, leg);
+        self.unexplained.insert(0, (leg, why));
     }
 
-    /// The offer of this `date` has been heard. Gives the verdict on each state that this has decided.
-    pub fn explain_again(&mut self, game: &G, date: WorldTime) -> Vec<(Tick, Verdict)> {
+    /// The offer of this `date` has been heard. Gives the verdict on each state that this has decided, and
+    /// why it had been undecided.
+    pub fn explain_again(&mut self, game: &G, date: WorldTime) -> Vec<(Tick, Undecided, Verdict)> {
         let (mut verdicts, mut legs) = (Vec::new(), std::mem::take(&mut self.unexplained));
-        legs.retain_mut(|leg| {
+        legs.retain_mut(|(leg, why)| {
             if !leg.may_know(game, date) {
                 return true;
             }
@@ -74,7 +75,7 @@ impl<G: Playtest> Chain<G> {
             let verdict = match leg.find_path(game, &leg.from.1) {
                 Path::Found(..) => Ok(()),
                 Path::None
-                    if !self.may_lack_offers(game, leg)
+                    if self.lack_of_offers(game, leg).is_none()
                         && leg.ticks.iter().all(|it| it.world_updates.is_empty()) =>
                 {
                     let start = leg.from.0;
@@ -85,7 +86,7 @@ impl<G: Playtest> Chain<G> {
                 }
                 Path::None | Path::TooMany => return true,
             };
-            verdicts.push((leg.end(), verdict));
+            verdicts.push((leg.end(), *why, verdict));
             false
         });
         self.unexplained = legs;

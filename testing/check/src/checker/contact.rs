@@ -10,7 +10,7 @@ use crate::bodies::are_marked;
 use crate::record::Entry;
 use crate::search::same;
 use crate::violation::{Objection, Verdict, broken};
-use crate::{Audit, Promise, Undecided};
+use crate::{Audit, Promise};
 
 /// An owner forces an offer after so many ticks of further offers, and no sooner.
 const LEEWAY_TICKS: u64 = 40;
@@ -39,8 +39,8 @@ impl<G: Playtest> Checker<G> {
         audit.judge(session, head, self.check_offer(&dated));
         let date = dated.date;
         self.chain.history.hear(dated);
-        for (tick, verdict) in self.chain.explain_again(&audit.game, date) {
-            audit.reopen(Undecided::OffersUntold, self.profile.honest);
+        for (tick, why, verdict) in self.chain.explain_again(&audit.game, date) {
+            audit.reopen(why, self.profile.honest);
             self.conclude(audit, tick, verdict);
         }
         if let Err((tick, objection)) = self.review_steps(&audit.game) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use surefoot_game::{Playtest, Tick, Zeroable};
 
 use super::{History, Stretch};
-use crate::bodies::{Bodies, Told, may_lack_offers};
+use crate::bodies::{Bodies, Told, lack_of_offers};
 use crate::chain::check_limits;
 use crate::listed::Applied;
 use crate::search::{MAX_UNSEEN_STEPS, Options, Path, Step, find_path, same};
@@ -119,7 +119,7 @@ fn check_all_known<G: Playtest>(
     ends @ [(start, from), (end, to)]: [(Tick, &G::State); 2],
     commands: &[Applied],
 ) -> Verdict {
-    if !may_lack_offers(game, offers, ends, true) {
+    if lack_of_offers(game, offers, ends, true).is_none() {
         return Ok(());
     } else if commands.is_empty() {
         check_limits(game, from, to, end.since(start))?;

@@ -34,7 +34,7 @@ const WAYS: [Shown; 5] = {
     [InAReply, ByARead, AfterALaterOne, BeforeItsErasFirst, AfterItsEraEnded]
 };
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Outcome {
     Passes,
     FailsAsUndecided,
@@ -219,11 +219,13 @@ fn judge_failover(
 #[test]
 fn after_a_failover_only_the_successors_steps_replay() {
     // Steps are marked from the 41st on, unless the offers have ceased.
-    for case in [(20, None), (45, None), (45, Some(500))] {
+    // The deposed leader's state has more marks there than any leader has told of.
+    let (untold, undone) = (Outcome::FailsAsUndecided, Outcome::Breaks(Promise::S1));
+    for (case, deposed) in [((20, None), untold), ((45, None), undone), ((45, Some(500)), undone)] {
         for is_read_early in [false, true] {
             let judge = |pick| judge_failover(case, is_read_early, pick);
             assert_eq!(judge(|[_, saved]| saved), Outcome::Passes, "{case:?}");
-            assert_eq!(judge(|[deposed, _]| deposed), Outcome::Breaks(Promise::S1), "{case:?}");
+            assert_eq!(judge(|[deposed, _]| deposed), deposed, "{case:?}");
             let moved = |[_, mut saved]: [State; 2]| {
                 saved.position[1] += 1;
                 saved
