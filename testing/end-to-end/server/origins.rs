@@ -7,6 +7,7 @@ use std::net::TcpListener;
 use reqwest::blocking::Client;
 use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
+use surefoot_node::settings::PEER_PROTOCOL;
 use surefoot_server::config::CoordinatorConfig;
 
 use crate::api::teleport;
@@ -54,7 +55,11 @@ fn only_a_server_of_the_same_origin_is_told_or_believed() {
         let url = format!("http://{}/internal/v1/{path}", rig.configs[0].admin.bind);
         let mut request = Client::builder().no_proxy().build().unwrap().post(url).body("\x7f");
         for (name, value) in ["cluster", "patches", "server"].into_iter().zip(named) {
-            request = request.header(format!("surefoot-{name}"), *value);
+            let value = match name {
+                "server" => format!("{value}; protocol={PEER_PROTOCOL}"),
+                _ => value.to_string(),
+            };
+            request = request.header(format!("surefoot-{name}"), value);
         }
         let response = request.bearer_auth(rig.secrets.admin[0].reveal()).send().unwrap();
         (response.status().as_u16(), response.text().unwrap())
