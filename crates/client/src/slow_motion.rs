@@ -61,10 +61,9 @@ impl SlowMotion {
     /// Takes in the newest reply, and goes back to the oldest input if the owner lacks one.
     pub fn hear(&mut self, now: Time, account: &Account) {
         self.credit = Some(account.credit);
-        let lacks_one = account.spare.is_some_and(|it| i64::from(it) < account.credit.into());
         // The packets that were on their way behind a lost one all draw a complaint for one tick.
         let is_news = account.tick > self.rewound.0 || now - self.rewound.1 > REWIND_AGAIN_AFTER;
-        if lacks_one && is_news {
+        if account.lacks_input() && is_news {
             self.rewound = (account.tick, now);
             self.rewind();
         }
@@ -93,8 +92,10 @@ impl SlowMotion {
         (omitted as u8, (once - omitted + new) as usize)
     }
 
-    /// A packet has left with the inputs up to `newest`.
-    pub fn note_carried(&mut self, newest: Tick) {
-        self.carried = (newest, self.carried.0);
+    /// A packet has left with the inputs up to `carried`. Returns whether the owner would take more,
+    /// and there are more: they reach to `newest`.
+    pub fn note_carried(&mut self, (carried, newest): (Tick, Tick)) -> bool {
+        self.carried = (carried, self.carried.0);
+        carried < newest && self.credit.is_some()
     }
 }

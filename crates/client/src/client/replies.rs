@@ -125,7 +125,7 @@ impl<G: Game> Client<G> {
             }
             None if reply.since.is_none() => {
                 let prediction = self.prediction.insert(Prediction::starting_from(reply)?);
-                let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                let past = self.pace.restart(now, &reply.account, &self.round_trip);
                 prediction.skip(&self.game, now, past);
                 if std::mem::take(&mut self.follows_loss) {
                     on_event(Event::ProgressLost { confirmed: None, resumed: tick });
@@ -150,11 +150,13 @@ impl<G: Game> Client<G> {
     ) {
         let Some(prediction) = &mut self.prediction else { return };
         if was_full {
-            self.pace.resume(now);
+            let predicted = prediction.predicted_tick();
+            let spare = expected_spare(&reply.account, predicted, self.round_trip.least());
+            self.pace.end_wait_for_room(now, &reply.account, spare, predicted);
         }
         match input_made_at {
             None => {
-                let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                let past = self.pace.restart(now, &reply.account, &self.round_trip);
                 prediction.skip(&self.game, now, past);
             }
             // A filler may have reached such a tick sooner than our packet did.

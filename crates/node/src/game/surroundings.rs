@@ -13,7 +13,7 @@ use crate::facts::{Fact, Facts};
 const SLACK: u64 = 5;
 /// A player whose time is slowed falls behind with every step, and a step that sets the time is logged
 /// with its whole state. So its time may use up the head start, and 15 ticks of the 25 that W1 allows.
-const TRAILS_WHEN_SLOWED: u64 = 30;
+pub(crate) const TRAILS_WHEN_SLOWED: u64 = 30;
 /// A time that is so many ticks ahead was set while most servers' clocks were wrong.
 const WRONGLY_AHEAD: u64 = 100;
 
@@ -28,16 +28,16 @@ pub(crate) struct Briefing<'a> {
     pub facts: Option<&'a Facts>,
     /// Whether the player was offline until now. Only then may its time be put back.
     pub is_arriving: bool,
-    /// Whether its time passes more slowly than the world's.
-    pub is_slowed: bool,
+    /// By how many ticks it may be less than `time`, because it passes more slowly than the world's.
+    pub may_trail: u64,
 }
 
 impl Briefing<'_> {
     /// What the player's time is to be set to before the step, if `known` will not do.
     #[inline]
     pub fn new_time(&self, known: WorldTime) -> Option<WorldTime> {
-        let (time, may_trail) = (self.time?, TRAILS_WHEN_SLOWED * u64::from(self.is_slowed));
-        (known + may_trail < time || self.is_arriving && known > time + WRONGLY_AHEAD)
+        let time = self.time?;
+        (known + self.may_trail < time || self.is_arriving && known > time + WRONGLY_AHEAD)
             .then(|| time + SLACK)
     }
 

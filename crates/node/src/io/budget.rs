@@ -16,7 +16,7 @@ const LEAST_SESSIONS: u64 = 1_000;
 /// Half of the time in which a shard must be protected again.
 const EVENTS_REPAIRED_WITHIN_S: u64 = 5;
 /// A pass whose deferred steps made it so much longer than usual has made too many.
-const LONG_REPLAY: Duration = Duration::from_millis(15);
+pub(crate) const LONG_REPLAY: Duration = Duration::from_millis(15);
 const LEAST_DEFERRED_STEPS: usize = 500;
 /// A pass that has left no packet queued may make so many deferred steps, which take under a
 /// millisecond. The next follows at once, so a replay gets all the time that players leave.

@@ -1,6 +1,7 @@
 //! What a leader keeps in order to serve its players. Each job has a type of its own.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Time, prefetch_span, prefetch_start};
@@ -21,7 +22,7 @@ use crate::state::session::HOT_BYTES;
 use crate::status::StoreHealth;
 
 /// The store's client gives a write up after this long.
-const LONGEST_WRITE_TICKS: u64 = 500;
+const LONGEST_WRITE: Duration = Duration::from_secs(5);
 
 /// It is forgotten when the leader steps down. What must outlast that goes through the log.
 pub(crate) struct Players {
@@ -47,7 +48,8 @@ impl Players {
     /// The whole of `replica` must be committed.
     pub fn new<G: Game>(now: Time, replica: &Replica<G>) -> Players {
         // The last leader had written everybody whose turn came before its last write with room to spare.
-        let stored_at = replica.sessions.stored_at.saturating_sub(LONGEST_WRITE_TICKS);
+        let stored_at = now.millis().cast_signed()
+            - (replica.since_stored(now) + LONGEST_WRITE).as_millis() as i64;
         let local = |slot| {
             let tick = replica.sessions.get(Slot(slot as u16)).map(|session| session.tick);
             LocalSession::new(now, tick.unwrap_or_default(), StoredSession::inherited(stored_at))

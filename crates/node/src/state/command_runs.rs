@@ -91,11 +91,6 @@ impl<G: Game> CommandRuns<G> {
         Ok(Some(so_far))
     }
 
-    /// Whether the session's last step was put off for its commands.
-    pub fn holds_up(&self, session: &Session<G>) -> bool {
-        session.has_pending_commands() && self.unfinished.contains_key(&session.id)
-    }
-
     #[inline]
     pub fn end_pass(&mut self, now: Time) {
         self.pass_spent = Duration::ZERO;

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::health::census::Census;
 use crate::health::controller::Pass;
 use crate::health::lateness::PassFacts;
-use crate::io::budget::StepBudget;
+use crate::io::budget::{LONG_REPLAY, StepBudget};
 use crate::io::outbox::Outbox;
 use crate::serve::input::offers::OFFERS_CEASE_AFTER;
 use crate::settings::Saved;
@@ -26,10 +26,13 @@ const CHECKPOINT_SESSIONS: usize = 128;
 
 impl<G: Game> Worker<G> {
     /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
-    pub fn end_pass(&mut self, now: Time, pass: Pass, out: &mut Outbox) {
+    pub fn end_pass(&mut self, now: Time, mut pass: Pass, out: &mut Outbox) {
         self.cx.env.now = now;
         self.route_released(out);
         self.take_turns(out);
+        let owed = &self.cx.budget.owed;
+        pass.previous_took = pass.previous_took.saturating_sub(owed.spent_on_leavers());
+        pass.backlogged |= owed.is_overdrawn(now);
         self.cx.vitals.note_pass(now, pass);
         let gap = now - std::mem::replace(&mut self.passed_at, now);
         if gap > PAUSE {
@@ -41,6 +44,7 @@ impl<G: Game> Worker<G> {
         if self.cx.lease_check.is_in_doubt() {
             self.resolve_doubt();
         }
+        self.make_owed_steps(out);
         let is_tick = self.tick_timer.fire(now, TICK);
         if is_tick {
             self.run_timers(out);
@@ -48,9 +52,10 @@ impl<G: Game> Worker<G> {
         if self.cx.renewal.is_awaited() {
             self.hurry_renewal();
         }
-        let cx = &mut self.cx;
+        let (most_steps, cx) = (self.steps_in(LONG_REPLAY), &mut self.cx);
         let steps = StepBudget::pace(gap, pass.backlogged, cx.vitals.reactions.awaits_spare_time);
-        cx.budget.deferred_steps.renew(steps, pass.previous_took);
+        cx.budget.deferred_steps.renew(steps.min(most_steps), pass.previous_took);
+        cx.budget.owed.end_pass(now);
         self.shards.end_pass(cx, out);
         note_lateness(cx, gap, pass);
         cx.replies.end_pass();

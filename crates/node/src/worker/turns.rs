@@ -12,7 +12,7 @@ use surefoot_wire::{ShardId, Slot};
 use super::from_players::Place;
 use super::{PlayerPacket, Worker};
 use crate::io::outbox::{Outbox, PlayerAddress};
-use crate::serve::input::inputs;
+use crate::serve::input::{fillers, inputs};
 
 /// A packet that has waited this long is handled, turn or not. The worker is then short of CPU, and
 /// a longer queue here would hide that from the overload controller.
@@ -30,9 +30,34 @@ pub(super) struct Kept {
 }
 
 impl<G: Game> Worker<G> {
-    /// Whether the next pass should follow at once: packets wait for their turns, or a replay for its budget.
+    /// Whether the next pass should follow at once: packets or owed steps wait for their turns, or a replay for its budget.
     pub fn has_work_left(&self) -> bool {
-        self.has_kept_packets() || self.cx.budget.deferred_steps.is_used_up()
+        let budget = &self.cx.budget;
+        self.has_kept_packets() || budget.owed.was_used_up() || budget.deferred_steps.is_used_up()
+    }
+
+    /// Gives it the clock by which a pass limits fillers and backlogs, since it reads none itself. That is
+    /// told how many steps have been made, for a simulator's sake. Until then there is no limit.
+    pub fn set_stopwatch(&mut self, read: impl Fn(u64) -> Duration + Send + 'static) {
+        self.cx.budget.owed.stopwatch = Some(Box::new(read));
+    }
+
+    /// About how many steps take this long.
+    pub fn steps_in(&self, time: Duration) -> usize {
+        time.div_duration_f32(self.cx.vitals.admission.step_cost).max(1.0) as usize
+    }
+
+    #[inline]
+    pub(super) fn make_owed_steps(&mut self, out: &mut Outbox) {
+        for (is_leaver, turns) in self.cx.budget.owed.turns() {
+            for _ in 0..turns {
+                let Some((shard, slot)) = self.cx.budget.owed.next(is_leaver) else { return };
+                let shard = self.shards.get_mut(shard.0.into());
+                if let Some(mut serving) = shard.and_then(|it| it.serving(&mut self.cx, out)) {
+                    fillers::take_turn(&mut serving, slot);
+                }
+            }
+        }
     }
 
     pub(super) fn has_kept_packets(&self) -> bool {

@@ -121,9 +121,9 @@ impl Bulk {
     }
 }
 
-async fn reserve(quota: &Arc<Semaphore>, amount: usize) -> Answer<OwnedSemaphorePermit> {
+pub(super) async fn reserve(quota: &Arc<Semaphore>, amount: usize) -> Answer<OwnedSemaphorePermit> {
     let permit = timeout(PATIENCE, quota.clone().acquire_many_owned(amount as u32)).await;
-    let refusal = || Refusal::unavailable("this server has too many bulk reads in progress");
+    let refusal = || Refusal::unavailable("this server has too many bulk requests in progress");
     permit.ok().and_then(Result::ok).ok_or_else(refusal)
 }
 

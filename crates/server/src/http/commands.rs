@@ -1,13 +1,18 @@
 //! The routes that take commands: one, or a batch.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use serde_json::value::{RawValue, to_raw_value};
 use surefoot_api::protocol::read_json;
 use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId, TICK, WorldTime};
 use surefoot_node::admin::{Failure, Request, Response};
+use tokio::time::timeout;
 
 use super::asking::check_bulk;
+use super::bulk::reserve;
 use super::caller::Shared;
 use super::{keys, late_copies};
 use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
@@ -16,6 +21,11 @@ use crate::game::translator::Parsed;
 use crate::hub::Hub;
 use crate::hub::problem::{Answer, Refusal};
 use crate::hub::route::Outcome;
+
+/// A worker takes so many requests in one pass, so such a batch holds up no other.
+const SMALL_BATCH: usize = 128;
+/// A batch for offline players may have to wait for a second, until the last one's have left memory.
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 
 /// The game's JSON stays text until the translator reads it. A batch of trees that one thread
 /// builds and another frees would not stay in the cache.
@@ -74,7 +84,7 @@ async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
     }
     keys::check_remembered(hub)?;
     let requests = Vec::from_iter(prepared.iter().flatten().map(|(request, _)| request.clone()));
-    let mut outcomes = hub.ask_while_answered(&requests).await;
+    let mut outcomes = ask_in_turn(hub, &requests).await?;
     hold_keys(hub, &requests, &mut outcomes).await;
     let mut outcomes = outcomes.into_iter();
     let mut conclude =
@@ -110,6 +120,20 @@ async fn hold_keys(hub: &Hub, requests: &[Request], outcomes: &mut [Outcome]) {
 
 fn unix_ms_of(time: WorldTime) -> u64 {
     time.0.saturating_mul(TICK.as_millis() as u64)
+}
+
+/// A large batch waits for its turn, and gives that up if a shard or the store keeps it waiting.
+async fn ask_in_turn(hub: &Hub, requests: &[Request]) -> Answer<Vec<Outcome>> {
+    let turn = match requests.len() {
+        ..=SMALL_BATCH => None,
+        commands => Some(reserve(&hub.quotas.batched_commands, commands).await?),
+    };
+    let mut answered = pin!(hub.ask_while_answered(requests));
+    if let Ok(outcomes) = timeout(LONGEST_TURN, &mut answered).await {
+        return Ok(outcomes);
+    }
+    drop(turn);
+    Ok(answered.await)
 }
 
 /// Has the game read the JSON of each command that has any.

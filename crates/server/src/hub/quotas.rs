@@ -24,6 +24,8 @@ pub struct Quotas {
     pub small_players: Arc<Semaphore>,
     /// The bulk reads that hold players with many commands.
     pub large_reads: Arc<Semaphore>,
+    /// The commands of all batches. More at once would only queue at the workers, ahead of other requests.
+    pub batched_commands: Arc<Semaphore>,
     /// The text of `/metrics`, or why there is none.
     pub scrapes: Paced<Result<Bytes, String>>,
     /// The requests that are being passed on, each on a connection of its own.
@@ -32,11 +34,11 @@ pub struct Quotas {
 
 impl Default for Quotas {
     fn default() -> Quotas {
-        let [subscribers, small_players, large_reads] =
-            [MAX_SUBSCRIBERS, MAX_SMALL_PLAYERS, MAX_LARGE_READS]
+        let [subscribers, small_players, large_reads, batched_commands] =
+            [MAX_SUBSCRIBERS, MAX_SMALL_PLAYERS, MAX_LARGE_READS, MAX_BULK]
                 .map(|it| Semaphore::new(it).into());
         let (scrapes, forwards) = Default::default();
-        Quotas { subscribers, small_players, large_reads, scrapes, forwards }
+        Quotas { subscribers, small_players, large_reads, batched_commands, scrapes, forwards }
     }
 }
 

@@ -19,6 +19,7 @@ use tokio::sync::oneshot::error::TryRecvError::Empty;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Hub, Leaders, deadline};
+use crate::api::MAX_BULK;
 
 /// Where servers take [`ForwardedRequest`]s from each other. It is not part of the public API.
 /// The answer is one COBS frame for each request, with its place in the list and its [`Outcome`].
@@ -32,6 +33,8 @@ const FORWARD_LIFE: Duration = Duration::from_secs(4);
 /// Several failovers long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// The wait is so long for each request that is left, or a refused batch would itself be a flood.
+const RETRY_EACH_AFTER: Duration = Duration::from_micros(25);
 const GATHER_ANSWERS_FOR: Duration = Duration::from_millis(250);
 const ASK_FOR_LEADERS_EVERY: Duration = Duration::from_millis(500);
 
@@ -139,7 +142,7 @@ impl Hub {
             {
                 return progress.into_iter().map(|it| it.outcome).collect();
             }
-            sleep(RETRY_AFTER).await;
+            sleep(RETRY_AFTER.max(RETRY_EACH_AFTER * due.min(MAX_BULK) as u32)).await;
         }
     }
 

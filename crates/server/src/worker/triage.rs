@@ -103,12 +103,15 @@ impl Triage {
         self.latest.clear();
     }
 
-    /// The packets for one pass, each with when it arrived. Only a flood from one player is cut in two.
-    pub fn take(&mut self) -> impl Iterator<Item = (PlayerPacket<'_>, Option<BootInstant>)> {
+    /// The packets for a pass that has time for so many `steps`, each with when it arrived. Only a flood from one player is cut in two.
+    pub fn take(
+        &mut self,
+        steps: usize,
+    ) -> impl Iterator<Item = (PlayerPacket<'_>, Option<BootInstant>)> {
         let Triage { bytes, packets, heads, served, .. } = self;
         let (mut taken, mut players) = (Vec::with_capacity(2 * PACKETS_A_PASS), 0);
         let has_room = |times, packets, bytes| {
-            packets < times * PACKETS_A_PASS && bytes < times * BYTES_A_PASS
+            packets < times * PACKETS_A_PASS.min(steps) && bytes < times * BYTES_A_PASS
         };
         served.clear();
         while players < PLAYERS_A_PASS && has_room(1, taken.len(), served.len()) {
@@ -154,7 +157,7 @@ mod tests {
 
     fn pass(triage: &mut Triage) -> Vec<(u16, u8)> {
         let read = |it: &[u8]| (u16::from_le_bytes([it[0], it[1]]), it[2]);
-        triage.take().map(|(it, _)| read(it.bytes)).collect()
+        triage.take(usize::MAX).map(|(it, _)| read(it.bytes)).collect()
     }
 
     #[test]

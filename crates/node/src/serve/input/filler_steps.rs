@@ -1,4 +1,4 @@
-//! Making fillers, whatever they are due for.
+//! Making fillers that cannot wait for a later pass.
 
 use std::ops::ControlFlow;
 

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, TICK, Time};
+use surefoot_game::{Game, TICK, Tick, Time};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
 
 use super::awaiting_lease;
 use super::client_path::COMPLAINT_LIFE;
-use super::filler_steps::record_fillers;
 use super::offers;
+use super::owed;
 use super::path;
 use super::reply::reply_unasked;
+use super::round_trips::RoundTrips;
 use super::slow_time;
 use super::sweep::SWEEP_TICKS;
 use crate::health::vitals::FILLER_HOLD;
@@ -20,7 +21,6 @@ use crate::serve::players::Players;
 use crate::serve::serving::Serving;
 use crate::state::entry::Change;
 use crate::state::session::{HEAD_START, MAX_CREDIT};
-use crate::tuning::FILLERS_WHILE_HELD;
 
 /// A sweep fetches so many sessions from memory together.
 const SWEEP_GROUP: usize = 32;
@@ -57,6 +57,20 @@ pub fn go_on_without_hold<G: Game>(serving: &mut Serving<G>) {
     }
 }
 
+/// For a leader that offers the shard.
+pub fn round_trips<G: Game>(serving: &Serving<G>) -> RoundTrips {
+    let mut all = RoundTrips::default();
+    for (slot, session) in serving.replica.sessions.iter().filter(|it| it.1.connection.is_some()) {
+        all.add(serving.cx.env.now, slot, session.tick, &serving.players.local(slot).hot);
+    }
+    all
+}
+
+/// For a new leader that was offered the shard.
+pub fn await_distant<G: Game>(serving: &mut Serving<G>, round_trips: RoundTrips) {
+    serving.players.sweep.await_distant(serving.cx.env.now, round_trips);
+}
+
 /// Called about once a tick.
 pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     let now = serving.cx.env.now;
@@ -77,9 +91,7 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
         serving.replica.record_clock(serving.cx);
     }
     let slots = serving.players.locals.len();
-    // Players whom a worker has no time to hear are due fillers, which would take more of its time.
-    let mut budget = FILLERS_WHILE_HELD + if holds_fillers(serving) { 0 } else { 2 * slots as u64 };
-    budget = budget.saturating_sub(fill_nearly_due(serving));
+    fill_nearly_due(serving);
     let part = serving.players.sweep.part(slots);
     for at in part.clone() {
         if (at - part.start).is_multiple_of(SWEEP_GROUP) {
@@ -87,22 +99,19 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
                 .take(SWEEP_GROUP)
                 .for_each(|at| serving.players.prefetch_visit(serving.replica, Slot(at as u16)));
         }
-        budget = budget.saturating_sub(visit(serving, Slot(at as u16)));
+        visit(serving, Slot(at as u16));
         serving.players.sweep.note_visit(at);
-        if budget == 0 {
-            break;
-        }
     }
     if let Some(census) = serving.players.sweep.end_tick(slots) {
         serving.players.census = census;
     }
 }
 
-/// Counts a session, and fills or rests it if that is due. Returns how many fillers that took.
-fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) -> u64 {
+/// Counts a session, and fills or rests it if that is due.
+fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let now = serving.cx.env.now;
     let Some(session) = serving.replica.sessions.get(slot).filter(|it| it.playing) else {
-        return 0;
+        return;
     };
     // It may have had its carrier since before this worker led the shard.
     let carrier = session.connection.and_then(|it| it.address.carrier);
@@ -133,40 +142,39 @@ fn visit<G: Game>(serving: &mut Serving<G>, slot: Slot) -> u64 {
         true => silence > TIMEOUT && !complained && would_have_heard(serving),
         false => silence > LINGER,
     };
+    let session = serving.session(slot);
+    let horizon = session.tick + session.credit(serving.replica.sessions.clock);
+    let debt = &mut serving.local(slot).debt;
     if has_gone {
-        // A rest forgives no time, or each one would add a grace to the last.
-        let fillers = fill(serving, slot, 0);
-        let (cx, session) = (&serving.cx, serving.session(slot));
-        if cx.env.guard.has_time_for(session.id) && !cx.command_runs.holds_up(session) {
-            awaiting_lease::answer_before_rest(serving, slot);
-            handshake::close(serving, slot, Change::Rest);
+        // A rest forgives no time, or each one would add a grace to the last. But the time stops now,
+        // since a worker that is short might never catch up with a crowd of the departed.
+        let debt = debt.get_or_insert_default();
+        if !std::mem::replace(&mut debt.ends_in_rest, true) {
+            debt.until = horizon;
         }
-        fillers
-    } else {
-        let grace = grace(serving, silence);
-        let fillers = fill(serving, slot, grace);
-        let credit = serving.session(slot).credit(serving.replica.sessions.clock);
-        if grace == GRACE && credit > GRACE_UNTIL_SWEPT {
-            serving.players.sweep.watch(slot);
-        }
-        fillers
+        return settle(serving, slot, Tick(0));
+    }
+    debt.iter_mut().for_each(|it| it.ends_in_rest = false);
+    let grace = grace(serving, slot, silence);
+    fill(serving, slot, grace);
+    let credit = serving.session(slot).credit(serving.replica.sessions.clock);
+    if grace == GRACE && credit > GRACE_UNTIL_SWEPT {
+        serving.players.sweep.watch(slot);
     }
 }
 
 /// A filler that came sooner could displace an input that is not half a second late, and one that
-/// waited for the next sweep would let the session trail by more. Returns how many it made.
-fn fill_nearly_due<G: Game>(serving: &mut Serving<G>) -> u64 {
-    let mut fillers = 0;
+/// waited for the next sweep would let the session trail by more.
+fn fill_nearly_due<G: Game>(serving: &mut Serving<G>) {
     for index in 0.. {
         let Some(slot) = serving.players.sweep.watched(index) else { break };
         if serving.replica.sessions.get(slot).is_some_and(|it| it.playing) {
             serving.replica.record_clock(serving.cx);
             let silence = serving.players.local(slot).hot.silence(serving.cx.env.now);
-            fillers += fill(serving, slot, grace(serving, silence).max(GRACE));
+            fill(serving, slot, grace(serving, slot, silence).max(GRACE));
         }
     }
     serving.players.sweep.age_watched();
-    fillers
 }
 
 fn holds_fillers<G: Game>(serving: &Serving<G>) -> bool {
@@ -182,7 +190,7 @@ fn would_have_heard<G: Game>(serving: &Serving<G>) -> bool {
 }
 
 /// How much credit a session may leave unspent.
-fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
+fn grace<G: Game>(serving: &Serving<G>, slot: Slot, silence: Duration) -> u64 {
     let reactions = &serving.cx.vitals.reactions;
     let after_outage = |ended: Time| serving.cx.env.now - ended < CATCH_UP_WITHIN;
     let rate = serving.replica.rate();
@@ -195,6 +203,8 @@ fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
     } else if holds_fillers(serving) {
         let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
         if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
+    } else if serving.players.sweep.awaits(serving.cx.env.now, slot) {
+        GRACE_WHEN_HELD
     } else if reactions.slows_sessions() || (!reactions.is_calm && silence < FILLER_HOLD) {
         // Its queue, and the slower pace that it has asked for, use up grace that a poor link needs.
         // The level swings while a shortage lasts, and the inputs on their way must outlive that.
@@ -206,29 +216,61 @@ fn grace<G: Game>(serving: &Serving<G>, silence: Duration) -> u64 {
     }
 }
 
-/// Spends on fillers all of the session's credit but `grace`, and returns how many.
-fn fill<G: Game>(serving: &mut Serving<G>, slot: Slot, grace: u64) -> u64 {
-    let overdue =
-        serving.session(slot).credit(serving.replica.sessions.clock).saturating_sub(grace);
-    if overdue > 0 {
-        _ = record_fillers(serving, slot, overdue);
-        // A client that cannot reach us would take these states for answers, and stop complaining.
-        let (now, local) = (serving.cx.env.now, serving.local(slot));
-        if local.hot.silence(now) < COMPLAINT_LIFE {
-            reply_unasked(serving, slot);
-        } else if local.path.has_complained(now) {
-            return overdue;
-        } else if serving.session(slot).connection.is_some() {
-            awaiting_lease::add(serving, slot);
-        }
-        // A client that missed the takeover still writes to the old leader, and since it hears
-        // these states it will not go looking.
-        if !serving.local(slot).hot.knows_leader()
-            && let Some(connection) = serving.session(slot).connection
-        {
-            let route = Notice::Route(serving.route_for(connection.address));
-            serving.notify_when_committed(Some(connection), &route);
-        }
+/// Spends on fillers all of the session's credit but `grace`.
+#[inline]
+fn fill<G: Game>(serving: &mut Serving<G>, slot: Slot, grace: u64) {
+    let session = serving.session(slot);
+    let overdue = session.credit(serving.replica.sessions.clock).saturating_sub(grace);
+    if overdue > 0 || serving.players.local(slot).debt.is_some() {
+        settle(serving, slot, session.tick + overdue);
     }
-    overdue
+}
+
+/// A session's turn has come for the steps that it is owed. If its shard is stalled, a sweep will find them.
+#[cold]
+pub fn take_turn<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let local = serving.players.locals.get_mut(usize::from(slot.0));
+    let Some(debt) = local.and_then(|it| it.debt.as_mut()) else { return };
+    debt.is_queued = false;
+    if !serving.is_stalled() && serving.replica.sessions.get(slot).is_some_and(|it| it.playing) {
+        settle(serving, slot, Tick(0));
+    }
+}
+
+/// Works off the session's debt, which reaches at least to `until`, and does what follows from that.
+#[cold]
+fn settle<G: Game>(serving: &mut Serving<G>, slot: Slot, until: Tick) {
+    let (before, debt) = (serving.session(slot).tick, serving.local(slot).debt.as_deref());
+    let (owed, rests) = debt.map_or((until, false), |it| (it.until.max(until), it.ends_in_rest));
+    if owed::owe_steps(serving, slot, owed).is_break() {
+        return;
+    }
+    let reached = serving.session(slot).tick;
+    if reached > before {
+        tell_of_steps(serving, slot);
+    }
+    if rests && reached >= owed {
+        awaiting_lease::answer_before_rest(serving, slot);
+        handshake::close(serving, slot, Change::Rest);
+    }
+}
+
+fn tell_of_steps<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    // A client that cannot reach us would take these states for answers, and stop complaining.
+    let (now, local) = (serving.cx.env.now, serving.local(slot));
+    if local.hot.silence(now) < COMPLAINT_LIFE {
+        reply_unasked(serving, slot);
+    } else if local.path.has_complained(now) {
+        return;
+    } else if serving.session(slot).connection.is_some() {
+        awaiting_lease::add(serving, slot);
+    }
+    // A client that missed the takeover still writes to the old leader, and since it hears
+    // these states it will not go looking.
+    if !serving.local(slot).hot.knows_leader()
+        && let Some(connection) = serving.session(slot).connection
+    {
+        let route = Notice::Route(serving.route_for(connection.address));
+        serving.notify_when_committed(Some(connection), &route);
+    }
 }

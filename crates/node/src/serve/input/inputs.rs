@@ -8,13 +8,13 @@ use surefoot_wire::Slot;
 use surefoot_wire::input::{Header, Inputs, PROBE_BYTES, Report};
 use surefoot_wire::lanes::Opened;
 use surefoot_wire::notice::{BURST_PACKETS, Notice};
-use surefoot_wire::state::{Downlink, PathChallenge};
+use surefoot_wire::state::{self, Downlink, PathChallenge};
 
 use super::answers::Answers;
 use super::client_path::NOTIFY_EVERY;
-use super::filler_steps::record_fillers;
 use super::hot_session::HotSession;
 use super::lead::SUSPICIOUS_LEAD;
+use super::owed::{self, DUE_STEPS};
 use super::player::Player;
 use super::{awaiting_lease, path, reply, slow_time};
 use crate::context::Context;
@@ -173,11 +173,12 @@ fn step_packet<G: Game, const USUAL: bool>(
         (inputs.newest(), player.stepper.session.tick + player.stepper.credit());
     let answered = newest.filter(|newest| !header.probe && newest.era() == tick.era());
     let spare = answered.map(|it| horizon.0.wrapping_sub(it.0).cast_signed());
-    let spare = spare.map(|it| it.clamp(i8::MIN.into(), i8::MAX.into()) as i8);
     let lead =
         if newest > Some(horizon + SUSPICIOUS_LEAD) { Err(Dropped::NoCredit) } else { Ok(()) };
     let stepped = step_inputs::<G, USUAL>(player, inputs)?;
-    let (has_stepped, hot) = (player.stepper.session.tick > tick, &mut player.local.hot);
+    let reached = player.stepper.session.tick;
+    let spare = spare.map(|it| state::spare(it, newest > Some(reached)));
+    let (has_stepped, hot) = (reached > tick, &mut player.local.hot);
     if has_stepped {
         hot.hear(player.cx.env.now);
     }
@@ -242,10 +243,10 @@ fn attend<G: Game>(
         serving.change(slot, Change::Confirm(confirmed));
     }
     if report.goodbye {
-        let may_step = inputs.newest() > Some(tick) && !was_waiting && !serving.is_stalled();
-        let stepped = if may_step { step_unanswered(serving, slot, inputs) } else { Ok(()) };
         handshake::close(serving, slot, Change::Hangup);
-        return stepped.map(ControlFlow::Break);
+        let may_step = inputs.newest() > Some(tick) && !was_waiting;
+        let taken = if may_step { take_last_inputs(serving, slot, inputs) } else { Ok(()) };
+        return taken.map(ControlFlow::Break);
     }
     if !is_at_home || report.route != serving.version.0 as u8 {
         correct_path(serving, header, from, &report, packet_len);
@@ -253,6 +254,23 @@ fn attend<G: Game>(
     note_report(serving.cx, &mut serving.players.locals[usize::from(slot.0)].hot, &inputs, tick);
     serving.replica.record_clock(serving.cx);
     Ok(fill_unplayed(serving, slot, &report))
+}
+
+/// A goodbye is never repeated, so all of its inputs are owed, however long they must wait.
+fn take_last_inputs<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    inputs: Inputs,
+) -> Result<(), Dropped> {
+    serving.replica.record_clock(serving.cx);
+    let mut player = serving.player(slot).ok_or(Dropped::UnknownSession)?;
+    let (newest, unpacked) = owed::hold_inputs(&mut player, inputs);
+    // A stalled shard makes no step. The sweep then finds the debt.
+    player.local.debt.iter_mut().for_each(|it| it.until = it.until.max(newest));
+    if !serving.is_stalled() {
+        _ = owed::owe_steps(serving, slot, newest);
+    }
+    unpacked
 }
 
 /// Notes what the client says that it holds and can decode. It must not be ahead of `tick`.
@@ -336,21 +354,21 @@ fn step_unanswered<G: Game>(
 }
 
 /// Steps the inputs that are for the session's next ticks, as far as its credit goes. The client
-/// will send the rest again.
+/// will send the rest again. Only a few are stepped here, and more are a [backlog](take_backlog).
 #[inline(always)]
 fn step_inputs<G: Game, const USUAL: bool>(player: &mut Player<G>, mut inputs: Inputs) -> Stepped {
     let session = &*player.stepper.session;
     // After a gap nothing is stepped. The reply shows it, by a spare that is less than the credit.
     let Some(base) = inputs.report.base().filter(|base| *base <= session.tick) else {
-        return Ok(Ok(()));
+        return Ok(hold_beyond_gap(&mut player.reborrow(), inputs));
     };
     let repeated = session.tick.since(base);
-    // A client that has not heard of the slowed time would spend its whole bank at once, and the log would carry that.
-    let most =
-        if !USUAL && player.stepper.rate.is_slow() { slow_time::MOST_STEPS } else { u64::MAX };
-    let count = repeated.saturating_add(player.stepper.credit().min(most)).min(inputs.count.into());
+    let count = repeated.saturating_add(player.stepper.credit()).min(inputs.count.into());
     if count <= repeated || !session.can_take_input() {
         return Ok(Ok(()));
+    }
+    if count - repeated > DUE_STEPS {
+        return take_backlog(&mut player.reborrow(), inputs);
     }
     let mut input = G::Input::zeroed();
     for nth in 0..count {
@@ -371,6 +389,23 @@ fn step_inputs<G: Game, const USUAL: bool>(player: &mut Player<G>, mut inputs: I
     Ok(Ok(()))
 }
 
+#[cold]
+#[inline(never)]
+fn take_backlog<G: Game>(player: &mut Player<G>, inputs: Inputs) -> Stepped {
+    let (tick, (newest, unpacked)) =
+        (player.stepper.session.tick, owed::hold_inputs(player, inputs));
+    // A client that has not heard of the slowed time would spend its whole bank at once, and the log would carry that.
+    let until = if player.stepper.rate.is_slow() { newest.min(tick + DUE_STEPS) } else { newest };
+    owed::owe(player, until, DUE_STEPS).map(|()| unpacked)
+}
+
+/// The inputs before these may be held, or be owed as fillers. A goodbye may follow, and repeats none.
+#[cold]
+#[inline(never)]
+fn hold_beyond_gap<G: Game>(player: &mut Player<G>, inputs: Inputs) -> Result<(), Dropped> {
+    if player.local.debt.is_some() { owed::hold_inputs(player, inputs).1 } else { Ok(()) }
+}
+
 /// Fills the ticks for which the client says that it has no inputs.
 fn fill_unplayed<G: Game>(
     serving: &mut Serving<G>,
@@ -380,7 +415,8 @@ fn fill_unplayed<G: Game>(
     let session = serving.session(slot);
     let unplayed =
         report.base().filter(|_| report.is_unplayed).map_or(0, |it| it.since(session.tick));
-    record_fillers(serving, slot, unplayed.min(session.credit(serving.replica.sessions.clock)))
+    let until = session.tick + unplayed.min(session.credit(serving.replica.sessions.clock));
+    owed::owe_steps(serving, slot, until)
 }
 
 /// Only the owner can tell packets that a link has lost from those that a failover or an overload did.

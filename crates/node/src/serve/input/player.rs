@@ -30,6 +30,13 @@ pub(in crate::serve) struct Player<'a, G: Game> {
 }
 
 impl<G: Game> Player<'_, G> {
+    /// For a cold call. See [`Stepper::reborrow`].
+    #[inline(always)]
+    pub fn reborrow(&mut self) -> Player<'_, G> {
+        let Player { stepper, local, pending, cx, .. } = self;
+        Player { stepper: stepper.reborrow(), local, pending, cx, ..*self }
+    }
+
     /// Logs an input, or else a filler, and notes what it changed for the next reply.
     ///
     /// Returns false, and makes no step, if the session's steps or commands are costly and have had

@@ -12,8 +12,6 @@ use surefoot_wire::{Slot, TimeRate};
 use crate::serve::serving::Serving;
 use crate::state::session::Connection;
 
-/// In slowed time, a packet brings at most so many steps. A client that keeps to the rate sends no more.
-pub(super) const MOST_STEPS: u64 = 8;
 /// A packet that a stall keeps from being answered draws a notice at most this often.
 pub(super) const ANSWER_EVERY: Duration = Duration::from_millis(100);
 /// A client is told unasked this often. It is longer than any gap between a slowed client's packets.
@@ -51,8 +49,9 @@ pub(super) fn obey_share<G: Game>(serving: &mut Serving<G>) {
             sweep.stalled_at = now;
         }
         // A full link may cost this leader its shard, and its heir must not begin at the full rate.
-        if is_stalled && !serving.cx.vitals.is_halted() && !serving.is_closed() {
-            serving.replica.record_clock(serving.cx);
+        if !serving.cx.vitals.is_halted() && !serving.is_closed() {
+            serving.replica.record_slowing(serving.cx);
+            is_stalled.then(|| serving.replica.record_clock(serving.cx));
         }
     }
     if rate.is_slow() || serving.cx.vitals.reactions.hushes_clients {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surefoot_game::Time;
 use surefoot_wire::Slot;
 
+use super::round_trips::RoundTrips;
 use crate::health::census::Census;
 use crate::health::vitals::FILLER_HOLD;
 
@@ -26,6 +27,8 @@ pub(in crate::serve) struct Sweep {
     /// The sessions whose grace may run out before the next round, and how many ticks that is away.
     nearly_due: Vec<(Slot, usize)>,
     fillers_held_until: Time,
+    /// What the last leader has said of the players, and when this one began.
+    distant: (RoundTrips, Time),
     /// When it last ran, and when it last ran again after an outage of the shard.
     ran_at: Time,
     resumed_at: Time,
@@ -48,6 +51,16 @@ impl Sweep {
 
     pub fn end_hold(&mut self) {
         self.fillers_held_until = Time(0);
+    }
+
+    pub fn await_distant(&mut self, now: Time, round_trips: RoundTrips) {
+        self.distant = (round_trips, now);
+    }
+
+    /// Whether the player's inputs may still be on their way round by the last leader.
+    #[inline]
+    pub fn awaits(&self, now: Time, slot: Slot) -> bool {
+        self.distant.0.hold(slot).is_some_and(|hold| now - self.distant.1 < hold)
     }
 
     pub fn holds_fillers(&self, now: Time) -> bool {

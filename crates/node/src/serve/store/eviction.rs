@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use surefoot_game::fixed::mix;
-use surefoot_game::{Game, SessionId, TICK};
+use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::Slot;
 
 use super::earlier_era;
@@ -124,13 +124,14 @@ fn is_due<G: Game>(serving: &Serving<G>, slot: Slot) -> bool {
     }
 }
 
-/// Each player's turn to be written comes once in `store_online_every_ms`, at a time of the shard's
-/// clock that follows from its ID. So neither a crowd that logs in together nor a new leader makes a burst.
-fn has_turn_come<G: Game>(serving: &Serving<G>, id: SessionId, stored_at: u64) -> bool {
+/// Each player's turn to be written comes once in `store_online_every_ms`, at a date that follows from
+/// its ID. So neither a crowd that logs in together nor a new leader makes a burst. The date only sets
+/// the phase: turns go on while it is unknown, and after it has jumped.
+fn has_turn_come<G: Game>(serving: &Serving<G>, id: SessionId, stored_at: i64) -> bool {
     let env = &serving.cx.env;
-    let every = u64::from(env.settings.store_online_every_ms).div_ceil(TICK.as_millis() as u64);
-    let turns_by = |clock: u64| (clock + (mix(id.0) >> 1)).checked_div(every);
-    turns_by(serving.replica.clock_at(env.now)) > turns_by(stored_at)
+    let phase = (env.wall_clock.unix_ms(Time(0)).unwrap_or(0) + (mix(!id.0) >> 2)).cast_signed();
+    let turns_by = |ms: i64| (ms + phase).checked_div(env.settings.store_online_every_ms.into());
+    turns_by(env.now.millis().cast_signed()) > turns_by(stored_at)
 }
 
 fn row<G: Game>(serving: &mut Serving<G>, slot: Slot) -> Row {
@@ -166,7 +167,7 @@ pub(in crate::serve) fn handle_answer<G: Game>(
 ) {
     let (now, players) = (serving.cx.env.now, &mut *serving.players);
     let is_awaited = players.reads.awaits_write();
-    let entry = if players.store.is_write_full() { Entry::StoredSome } else { Entry::Stored };
+    let has_all = !players.store.is_write_full();
     let Some(versions) = players.store.finish_write(now, serial, is_durable, is_awaited) else {
         return;
     };
@@ -175,7 +176,7 @@ pub(in crate::serve) fn handle_answer<G: Game>(
         return;
     }
     // Even if nobody leaves: a save of online players is all that is left of them after a disaster.
-    serving.replica.record(&entry(serial));
+    serving.replica.record_stored(now, serial, has_all);
     earlier_era::fetch_rows(serving);
     for (id, version, has_state) in versions {
         let slot = serving.replica.sessions.find(id).expect("only unwritten ones leave otherwise");
@@ -189,8 +190,7 @@ pub(in crate::serve) fn handle_answer<G: Game>(
             }
             continue;
         }
-        let clock = serving.replica.clock_at(now);
-        serving.local(slot).stored.note_written(clock, version, has_state);
+        serving.local(slot).stored.note_written(now, version, has_state);
         if serving.session(slot).version() == version {
             resume(serving, id);
         }

@@ -202,8 +202,9 @@ impl StoreSync {
 /// What the store is known to have of one session.
 #[derive(Default)]
 pub(in crate::serve) struct StoredSession {
-    /// The shard's clock when the store last confirmed the session, or else when it came into memory.
-    at: u64,
+    /// When the store last confirmed the session, or else when it came into memory, in milliseconds
+    /// of the worker's clock. An inherited session's can be from before that began.
+    at: i64,
     /// The version that the store last confirmed to this leader.
     version: Option<(Tick, u32)>,
     /// Whether the store is known to have some state of this player.
@@ -217,13 +218,14 @@ pub(in crate::serve) struct StoredSession {
 }
 
 impl StoredSession {
-    /// For a session of the last leader's, which had been written by this reading of the clock.
-    pub fn inherited(at: u64) -> StoredSession {
+    /// For a session of the last leader's, which had been written by then.
+    pub fn inherited(at: i64) -> StoredSession {
         StoredSession { at, ..StoredSession::default() }
     }
 
     /// For a session that has just been read from the store, or found to be new.
-    pub fn entered(at: u64, has_state: bool) -> StoredSession {
+    pub fn entered(now: Time, has_state: bool) -> StoredSession {
+        let at = now.millis().cast_signed();
         StoredSession { at, has_state, is_only_requested: true, ..StoredSession::default() }
     }
 
@@ -238,8 +240,9 @@ impl StoredSession {
     }
 
     /// The store has confirmed this version.
-    pub fn note_written(&mut self, at: u64, version: (Tick, u32), has_state: bool) {
-        (self.at, self.version, self.has_state) = (at, Some(version), has_state);
+    pub fn note_written(&mut self, now: Time, version: (Tick, u32), has_state: bool) {
+        (self.at, self.version, self.has_state) =
+            (now.millis().cast_signed(), Some(version), has_state);
     }
 
     /// Its row has been read. It is earlier than the session, and may have no state.
@@ -256,7 +259,7 @@ impl StoredSession {
         self.has_damaged_row
     }
 
-    pub fn at(&self) -> u64 {
+    pub fn at(&self) -> i64 {
         self.at
     }
 

@@ -1,13 +1,13 @@
 //! A real client with a checker at its side.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::{Client, Event};
-use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::state::Form;
+use surefoot_game::{Playtest, SessionId, Tick, Time};
+use surefoot_wire::state::{Form, Mark};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use super::toy::{DRIFTS, TOY, Toy};
@@ -40,6 +40,14 @@ pub struct Player {
     pub clock_lag: Duration,
     /// How long a datagram takes to reach it.
     pub delay: Duration,
+    /// The least time between two turns of its game's loop.
+    pub frame: Duration,
+    played_at: Time,
+    /// How many of the inputs that it has made have lost their ticks to fillers.
+    pub dropped: usize,
+    /// When the last state came, and the tick up to which that granted credit.
+    pub granted: (Time, Tick),
+    unconfirmed: BTreeSet<Tick>,
     on_the_way: VecDeque<(Time, SocketAddr, Vec<u8>)>,
     checker: Checker<Toy>,
     id: ClientId,
@@ -85,6 +93,11 @@ impl Player {
             losses: 0,
             clock_lag: Duration::ZERO,
             delay: Duration::ZERO,
+            frame: Duration::ZERO,
+            played_at: now,
+            dropped: 0,
+            granted: (now, Tick(0)),
+            unconfirmed: BTreeSet::new(),
             on_the_way: VecDeque::new(),
             checker,
             id: 0,
@@ -103,6 +116,10 @@ impl Player {
     }
 
     pub fn play(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Vec<u8>)) {
+        if now - self.played_at < self.frame {
+            return;
+        }
+        self.played_at = now;
         while let Some((_, from, packet)) = self.on_the_way.pop_front_if(|it| it.0 <= now) {
             self.receive(now, from, &packet);
         }
@@ -114,6 +131,7 @@ impl Player {
             && let input = self.input.unwrap_or(input)
             && let Some(tick) = self.client.push_input(now, input)
         {
+            self.unconfirmed.insert(tick);
             let sent = Sent { tick, scheduled, sent: now, client: self.id };
             self.checker.input_sent(&mut self.audit, sent, &input);
         }
@@ -146,6 +164,15 @@ impl Player {
             DRIFTS.set(false);
             self.corrections +=
                 u32::from(matches!(event, Event::Confirmed { corrected: true, .. }));
+            if let Event::Heard(reply, _) = &event {
+                self.granted = (now, reply.account.tick + reply.account.credit.into());
+                let later = self.unconfirmed.split_off(&(reply.account.tick + 1));
+                let is_filler = |tick: &&Tick| {
+                    let has_it = |it: &Mark| matches!(it, Mark::Fillers { first, last } if (first..=last).contains(tick));
+                    reply.marks.iter().any(has_it)
+                };
+                self.dropped += std::mem::replace(&mut self.unconfirmed, later).iter().filter(is_filler).count();
+            }
             self.losses += u32::from(matches!(event, Event::ProgressLost { .. }));
             self.checker.client_event(&mut self.audit, now, self.id, from, &event);
             DRIFTS.set(self.drifts);
