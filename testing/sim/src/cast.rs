@@ -87,6 +87,16 @@ pub enum PlayerLinks {
     Far,
     /// A round trip of 160 ms, 15 ms of jitter, and 5% lost in bursts
     Mobile,
+    /// A round trip of up to 2 s, and nothing lost
+    Distant,
+    /// A round trip of up to 300 ms, and nothing lost, for games with 2 to 60 frames a second
+    SlowDevices,
+}
+
+impl PlayerLinks {
+    pub(crate) fn lose_nothing(self) -> bool {
+        matches!(self, PlayerLinks::Distant | PlayerLinks::SlowDevices)
+    }
 }
 
 pub(crate) fn on_links(links: Option<PlayerLinks>, mut scenario: Scenario) -> Scenario {
@@ -105,10 +115,18 @@ pub(crate) fn on_links(links: Option<PlayerLinks>, mut scenario: Scenario) -> Sc
             loss_burst_packets: Span::between(2.0, 10.0),
             ..Network::default()
         },
+        PlayerLinks::Distant => {
+            Network { rtt_ms: Span::between(2.0, 2_000.0), ..Network::default() }
+        }
+        PlayerLinks::SlowDevices => {
+            Network { rtt_ms: Span::between(2.0, 300.0), ..Network::default() }
+        }
     };
+    let fewest_frames = if let PlayerLinks::SlowDevices = links { 2.0 } else { 30.0 };
     scenario.networks.insert("poor".into(), network);
     for players in &mut scenario.populations {
-        (players.network, players.frame_hz) = ("poor".into(), Some(Span::between(30.0, 60.0)));
+        (players.network, players.frame_hz) =
+            ("poor".into(), Some(Span::between(fewest_frames, 60.0)));
     }
     scenario
 }

@@ -16,6 +16,7 @@ use surefoot_node::counters::Count;
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Admit;
 
+use crate::cast::{self, PlayerLinks};
 use crate::plan::{Fixed, Plan, Story};
 use crate::resources::{Costs, Resource};
 use crate::rng::Rng;
@@ -103,6 +104,7 @@ pub(crate) struct Overload {
     times: u8,
     /// Whether queues, policers and quotas are of the kind that lets a long burst through.
     is_deep: bool,
+    links: Option<PlayerLinks>,
     is_limited: bool,
     /// The fillers that all workers had made when the limit was set.
     fillers_before: u64,
@@ -134,6 +136,7 @@ impl Overload {
             onset: onset.unwrap_or(rng.one_of([Onset::Cut, Onset::Crowd])),
             times: times.unwrap_or(rng.within(2..=6)),
             is_deep: rng.chance(0.5),
+            links: None,
             is_limited: false,
             fillers_before: 0,
             fillers: 0,
@@ -155,12 +158,15 @@ impl Overload {
         Plan {
             story: Story::Overload,
             players: u32::from(servers) * each,
-            scenario: Scenario { seed: rng.number(), ..overload.scenario() },
+            scenario: cast::on_links(
+                fixed.player_links,
+                Scenario { seed: rng.number(), ..overload.scenario() },
+            ),
             costs: Costs::for_input(TICK.mul_f64(busy) / each, rng.within(0.3..0.7)),
             // A follower that is skipped leaves its shard unprotected, and T6 asks only for safety meanwhile.
             trouble: Duration::from_secs(overload.judged_s().end as u64),
             shortage: None,
-            overload: Some(overload),
+            overload: Some(Overload { links: fixed.player_links, ..overload }),
             ..plan
         }
     }
@@ -318,7 +324,14 @@ impl<G: Playtest> World<G> {
             fillers: overload.fillers,
         };
         let later = found.ended_s + FORGOTTEN_WITHIN_S;
-        if overload.onset == Onset::Dip {
+        if overload.links.is_some_and(PlayerLinks::lose_nothing) {
+            // Such players are never on time, and some get fillers before they hear that time is slow.
+            let judged = &report.seconds[overload.judged_s()];
+            let lost: u64 = judged.iter().map(|it| it.inputs_scheduled - it.inputs_applied).sum();
+            if lost > 0 {
+                self.breach("T8", format!("{lost} inputs were lost in slowed time"));
+            }
+        } else if overload.onset == Onset::Dip {
             let late = &report.populations["late"];
             if late.joins_refused > 0 || late.sessions_joined < late.sessions_offered {
                 self.breach("T5", "logins were still closed 13 s after the dip");
