@@ -30,6 +30,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [A limping server](decisions/limping.md) | One that is alive but too slow steps aside by itself | **Superseded** by [overload](decisions/overload.md) |
 | [Overload](decisions/overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding | Partly superseded by [no-ejection-for-lateness](decisions/no-ejection-for-lateness.md) and [the-reserve](decisions/the-reserve.md) |
 | [Slowed time](decisions/slowed-time.md) | Falling behind is cheap, and a worker that cannot afford its players slows their time. Parking them in turns lost | Current |
+| [Steps that are owed](decisions/owed-steps.md) | Fillers, backlogs and goodbyes get a fixed time in each pass, after the inputs that players wait for | Current |
 | [A disk that cannot keep up](decisions/slow-disks.md) | It leaves out what a later checkpoint replaces | Current |
 | [200,000 players, with servers to spare](decisions/fleet-with-spares.md) | What the shorter naps, the leaner packets and placement by lateness give on a fleet | Current |
 | [The million, with servers to spare](decisions/million-with-spares.md) | Where the time goes with 200,000 and a million players, and which periods of lateness are ours | Current |

@@ -30,4 +30,4 @@ The simulator now reads every online player's tick in runs whose only faults are
 
 ## Cost
 
-An honest player whose link fails just at a planned move gets fillers after half a second, as at any other time.
+An honest player whose link fails just at a planned move gets fillers after half a second, as at any other time. Distant players lost inputs too, which was [`planned-move-drops-inputs`](planned-move-drops-inputs.md).
