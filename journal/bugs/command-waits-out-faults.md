@@ -25,4 +25,4 @@ A leader that is cut off could refuse its waiting requests at once. That has not
 
 ## Test
 
-`a_command_is_not_kept_out_by_a_cut_just_after_a_restart_of_the_store`, in `testing/sim/tests/seeds.rs`, is expected to fail. It has only that seed, which a change of timing may deal anew.
+`a_leader_that_is_cut_off_does_not_hold_a_command_for_long`, among the node's known issues, is expected to fail. It shows the longest wait. The seed above shows the bug at `04a29ea8`, and a change of timing has since dealt it anew.

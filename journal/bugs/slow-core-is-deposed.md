@@ -9,9 +9,13 @@ A pass was bounded by datagrams, and not by time. So the passes of a worker that
 ## Fix
 
 The clock ends the intake of players' packets after 4 ms. It is read between slices, which the cost of a step keeps short even within one batch. That cost also limits a pass that works off a stall's queue, and a takeover's replay.
-Fillers and backlogs have [a limit of their own](../decisions/owed-steps.md). The simulator now goes by the server's limits, and charges for fillers.
+Fillers and backlogs have [a limit of their own](../decisions/owed-steps.md).
 
 To send heartbeats between batches would bypass the rule that the disk comes before any send.
+
+## What is left
+
+The simulator still ends a pass after 2 ms, and charges nothing for fillers. With the server's limits, seed 54 of the story `shortage` ejected a server in a shortage that all shared, as in [`balance-moves-in-shortage`](balance-moves-in-shortage.md). That must be mended first.
 
 ## Test
 
