@@ -101,8 +101,7 @@ fn forecast<G: Game>(
     let Some(connection) = session.connection else { return };
     let (env, tick, mut state) = (&cx.env, session.tick + 1, session.state);
     let facts = unconfirmed(env, facts_read).or(env.facts_as_of(facts_read));
-    let briefing =
-        Briefing { layout, tick, time: None, facts, is_arriving: false, may_trail: 0 };
+    let briefing = Briefing { layout, tick, time: None, facts, is_arriving: false, may_trail: 0 };
     let briefed =
         env.guard.run(session.id, Call::Position, || briefing.give(&*env.game, &mut state));
     let heads = (0..layout.slots).map(|slot| layout.slot(bytes_of(&state), slot).0);
