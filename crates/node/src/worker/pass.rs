@@ -12,7 +12,7 @@ use crate::health::controller::Pass;
 use crate::health::lateness::PassFacts;
 use crate::io::budget::{LONG_REPLAY, StepBudget};
 use crate::io::outbox::Outbox;
-use crate::serve::input::offers::OFFERS_CEASE_AFTER;
+use crate::serve::input::player::OFFERS_CEASE_AFTER;
 use crate::settings::Saved;
 use crate::shard::Shard;
 use crate::tuning::{FULL_PERCENT, INTERVAL};

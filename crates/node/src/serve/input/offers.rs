@@ -18,8 +18,6 @@ use crate::state::entry::Entry;
 use crate::state::offers::{MOST_HELD, OfferChange};
 use crate::state::session::{HEAD_START, Session};
 
-/// View servers that have neither asked for a frame nor made an offer for this long are gone.
-pub(crate) const OFFERS_CEASE_AFTER: Duration = Duration::from_secs(1);
 /// The newest offer is sent this often, until an input has named it.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// A login's first state waits for an offer for this long at most.

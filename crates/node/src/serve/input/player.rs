@@ -1,12 +1,13 @@
 //! One player, borrowed with all that its steps and its reply touch.
 
+use std::time::Duration;
+
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Blocks, Game, OFFER_LIFE_TICKS, Time, WorldTime};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::steps::{self, Code};
 use surefoot_wire::{Epoch, offer};
 
-use super::offers::OFFERS_CEASE_AFTER;
 use super::pending::PendingReplies;
 use super::unconfirmed::Unconfirmed;
 use crate::context::Context;
@@ -18,6 +19,8 @@ use crate::trace::is_traced;
 
 /// So many come while a leader waits for a commit, or has yet to notice that none will come.
 const MOST_UNSENT_OFFERS: usize = 3;
+/// View servers that have neither asked for a frame nor made an offer for this long are gone.
+pub(crate) const OFFERS_CEASE_AFTER: Duration = Duration::from_secs(1);
 
 pub(in crate::serve) struct Player<'a, G: Game> {
     pub stepper: Stepper<'a, G>,
