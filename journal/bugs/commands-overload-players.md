@@ -1,6 +1,6 @@
 # `commands-overload-players`: a gift to a million offline players leaves a tenth of inputs on time
 
-Mended. A tester, a model, found it with full batches of commands on eight connections. Workers that were 40% busy went to the top level, and each server took over 1.2 GB.
+Open, until the tester's script has passed with the fix below. A tester, a model, found it with full batches of commands on eight connections. Workers that were 40% busy went to the top level, and each server took over 1.2 GB.
 
 ## Cause
 
@@ -16,6 +16,9 @@ A share that shrinks with the level of overload was rejected, since view servers
 
 ## What is left
 
+The script needs twelve free cores, and has not been run at that size. One run with one worker a server, on a machine too noisy to judge time, took 135,000 commands and refused none. No server had over 223 MB.
+Few inputs were on time in it: 28 to 78% before the gift, and mostly under 20% during it.
+
 Each read still has its owner [renew its lease](../decisions/million-with-spares.md#a-pulse-of-our-own), which only a large fleet feels. Players with thousands of commands still make long checkpoints.
 
 ## Test
@@ -24,4 +27,4 @@ Each read still has its owner [renew its lease](../decisions/million-with-spares
 
 ## Cost
 
-A worker with many shards changes about 6,000 offline players a second, where it changed 13,000.
+A worker with many shards changes at most about 6,000 offline players a second, by arithmetic, where it changed 13,000. That run had 2,500.

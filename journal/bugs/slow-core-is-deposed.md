@@ -1,6 +1,6 @@
 # `slow-core-is-deposed`: long passes make a slow server seem dead, again and again
 
-Mended. A tester, a model, found it with steps of 50 µs, and a neighbour that took three quarters of one server's core. 23 to 38 shards failed over from that live server, and players paused for over a second.
+Open, though its failovers are gone. A tester, a model, found it with steps of 50 µs, and a neighbour that took three quarters of one server's core. 23 to 38 shards failed over from that live server, and players paused for over a second.
 
 ## Cause
 
@@ -14,6 +14,8 @@ Fillers and backlogs have [a limit of their own](../decisions/owed-steps.md).
 To send heartbeats between batches would bypass the rule that the disk comes before any send.
 
 ## What is left
+
+In one run of the tester's script with this fix, no shard failed over, but players still paused for 0.6 and 0.8 s. T7 allows 250 ms. The host took a third of the cores during that run, and the pause is not traced. Only the script shows it.
 
 The simulator still ends a pass after 2 ms, and charges nothing for fillers. With the server's limits, seed 54 of the story `shortage` ejected a server in a shortage that all shared, as in [`balance-moves-in-shortage`](balance-moves-in-shortage.md). That must be mended first.
 
