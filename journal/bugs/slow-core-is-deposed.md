@@ -17,7 +17,7 @@ To send heartbeats between batches would bypass the rule that the disk comes bef
 
 In one run of the tester's script with this fix, no shard failed over, but players still paused for 0.6 and 0.8 s. T7 allows 250 ms. The host took a third of the cores during that run, and the pause is not traced. Only the script shows it.
 
-The simulator still ends a pass after 2 ms, and charges nothing for fillers. With the server's limits, seed 54 of the story `shortage` ejected a server in a shortage that all shared, as in [`balance-moves-in-shortage`](balance-moves-in-shortage.md). That must be mended first.
+The simulator still ends a pass after 2 ms, and charges nothing for fillers. It should go by the server's limits.
 
 ## Test
 
