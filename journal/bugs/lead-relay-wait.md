@@ -1,6 +1,6 @@
 # `lead-relay-wait`: a relay's own wait for bundles had sound servers ejected
 
-Mended. A round trip is late only beyond the wait that the relay has chosen.
+Mended. A round trip is late only beyond the wait that the relay has chosen. The tester's case has not been run again on real processes.
 
 A tester, a model, saw it in 6 of 9 runs with `--bundle-wait-us 10000`, on crowded cores, and in none of five with no wait.
 

@@ -27,6 +27,9 @@ Any gap of over 15 ms between passes counted as a stall, even one that was spent
 
 `a_costly_step_is_not_the_machines_fault_and_a_stop_as_long_is` and `costly_steps_on_all_of_its_peers_are_not_the_fault_of_a_workers_link`.
 
+The tester's script was right on four cores of its own. Beside two more clusters on those cores nobody was ejected, but workers were limited three times and five shards moved.
+Probably the step then lost its core for over a tick, which makes all of its lateness the machine's. That was not traced.
+
 ## Cost
 
 A hypervisor's pause that is charged to the running thread looks like a burst. Such a machine shows only by the pauses that meet its worker asleep, or once it is 85% busy.

@@ -1,6 +1,6 @@
 # `recovered-server-stays-empty`: a server that had recovered stayed empty beside full ones
 
-Mended. A worker that is on time again is held back by nothing once half of the others are full.
+Mended. A worker that is on time again is held back by nothing once half of the others are full. The tester's case has not been run again on real processes.
 
 A tester, a model, found it with real processes. One server stalled for a few seconds, and another then crashed. The first stayed 10% busy for two minutes, while the rest were 99% busy and a third of inputs were late. That breaks T3 and T7.
 

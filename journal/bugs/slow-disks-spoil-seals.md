@@ -18,6 +18,9 @@ The bytes of the backlog would not do as that sign. They fall once for each fram
 
 `a_seal_waits_for_a_slow_disk_and_not_for_a_stalled_one`.
 
+With real processes, all three disks were sealed after 13 to 16 s, and nothing was lost. The tester's script stopped restarting servers once two had ended, so it left the third down and the shards waited for that one. It was changed to restart all three.
+
 ## Cost
 
+A server ends only once its backlog is written, so shards that need its seal stand for that long.
 A server whose disk has stalled ends after 8 to 16 s, where a watchdog took 2 s. Its shards fail over meanwhile. A supervisor that kills a stopping server after its own time limit still leaves a very slow disk unsealed.
