@@ -9,7 +9,7 @@ use surefoot_node::incident::Call;
 use surefoot_wire::ShardId;
 
 use crate::cluster::toy::{MIGRATION_PANICS_ON, Toy};
-use crate::cluster::{Cluster, SERVERS, player};
+use crate::cluster::{Cluster, SERVERS, player, ports};
 use crate::damage::answer;
 use crate::eras::{assert_nothing_lost, play_in_next_era};
 use crate::offline::read;
@@ -314,4 +314,35 @@ fn all_who_played_until_a_restart_are_taken_back_whatever_the_new_process_measur
             assert_eq!(load(&cluster, cluster.leader()).sessions, 20, "{is_patch}");
         }
     }
+}
+
+/// It has deferred steps, so the next version would set it aside as unreadable, which alerts the operator.
+#[test]
+fn a_spare_replica_is_dropped_as_the_world_closes() {
+    let mut cluster = Cluster::<4>::new(Default::default());
+    let followers = |it: &Cluster<4>| {
+        let followers = it.placement.1.active.iter().flat_map(|it| it.members().skip(1));
+        Vec::from_iter(followers.map(|it| usize::from(it.worker.server.0)))
+    };
+    cluster.run(100);
+    let spare = followers(&cluster)[0];
+    let mut passes_as_spare = 0;
+    // Its first request to drop the replica is lost too.
+    for _ in 0..3_000 {
+        cluster.run(1);
+        cluster
+            .to_peers
+            .retain(|it| it.from != ports(spare).players && it.to != ports(spare).peers);
+        passes_as_spare += usize::from(!followers(&cluster).contains(&spare));
+        if passes_as_spare == 10 {
+            break;
+        }
+    }
+    cluster.run(20);
+    assert_eq!(cluster.servers[spare].disk.recovered().len(), 1);
+    let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+    workers.for_each(|it| it.set_patching(true));
+    cluster.run(4);
+    cluster.stop(spare);
+    assert_eq!(cluster.servers[spare].disk.recovered().len(), 0);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use surefoot::Region;
@@ -28,7 +29,12 @@ fn old_world(commit: &str) -> (World, Build) {
     let studio = Studio::new();
     let mut world = World::of(Build::of_release(&studio, commit, GAME), studio);
     let new = world.build(GAME);
-    (0..SERVERS).for_each(|server| _ = world.as_server(server, &world.first, "stage", 0));
+    // One copy of each large program will do for all servers.
+    fs::create_dir(world.studio.path("releases")).unwrap();
+    for server in 0..SERVERS {
+        symlink("../releases", world.studio.path(&format!("data-{server}/releases"))).unwrap();
+    }
+    world.as_server(0, &world.first, "stage", 0);
     // As the changelog says.
     world.studio.kill_store();
     world.studio.start_store(|| new.server());
@@ -136,7 +142,17 @@ fn go_back_and_start(world: &mut World) {
 }
 
 fn upgrades_a_game_that_has_had_no_fact(commit: &str) {
-    let (world, new) = old_world(commit);
+    let (mut world, new) = old_world(commit);
+    world.patch(&new, &["--keep-closed"], 0);
+    // The old servers may or may not have had time to note the patch's fence.
+    (0..SERVERS).for_each(|server| world.studio.signal(server, "TERM"));
+    world.wait_for_losses(SERVERS.into());
+    for dir in (0..SERVERS).map(|it| world.studio.path(&format!("data-{it}"))) {
+        let files = fs::read_dir(dir).unwrap().map(Result::unwrap);
+        let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("facts-"));
+        notes.for_each(|it| fs::remove_file(it.path()).unwrap());
+    }
+    world.studio.restart_lost(|| new.server());
     world.patch(&new, &[], 0);
     live(&world, &new, "first");
 }
