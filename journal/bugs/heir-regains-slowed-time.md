@@ -1,6 +1,6 @@
 # `heir-regains-slowed-time`: a takeover grants the time that was slowed
 
-Mended. Two testers, both models, found it with real servers. At a takeover some players gained up to 0.45 s. Their world time then led the cluster's, honest players got fillers, and a rewind left some out.
+Open, though the cause below is mended. Two testers, both models, found it with real servers. At a takeover some players gained up to 0.45 s. Their world time then led the cluster's, honest players got fillers, and a rewind left some out.
 
 ## Cause
 
@@ -11,6 +11,10 @@ If the leader returned to the full rate before that, the follower never learned 
 
 A leader logs the time at once whenever its rate is lower than any follower may think: when it lowers the rate, and after each snapshot. A follower starts its estimate anew at every slow entry, even if its piece of log ends at the full rate.
 A follower that thinks the rate lower than it is does no harm. The rate was not put into snapshots, since that would be a new format.
+
+## What is left
+
+The tester's script still failed, in its one run with this fix, on a busy machine. It measured a gain of up to 0.61 s at a takeover, while no world time led the clock by over 0.20 s, which W1 allows. That is not traced, and only the script shows it.
 
 ## Test
 
