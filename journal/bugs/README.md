@@ -4,7 +4,149 @@ One page for each bug that was known at `9de5545` or found since: how it showed,
 In each part, the worst come first. [The known issues](../../docs/known-issues.md) say what the open ones mean for a user.
 An open bug's page describes the code in which it was found. Its paths may leave out `crates/`.
 
-## Found at `9f52cbd2` or later
+## Found at `04a29ea8` or later
+
+### Open
+
+| Bug | What happens |
+| --- | --- |
+| [`event-wiped-unheard`](event-wiped-unheard.md) | An event that the server does not hear is lost to a reset in the same call |
+| [`new-cluster-reuses-keys`](new-cluster-reuses-keys.md) | A new cluster's events can have the keys of the old cluster's |
+| [`emptied-cluster-goes-back`](emptied-cluster-goes-back.md) | A client's tick falls when its cluster is replaced by an empty one |
+| [`heir-regains-slowed-time`](heir-regains-slowed-time.md) | A takeover grants the time that was slowed |
+| [`shortage-opens-walls`](shortage-opens-walls.md) | In a shortage of CPU, honest players walk through guards |
+| [`slow-disk-opens-walls`](slow-disk-opens-walls.md) | With slow disks, honest players walk through guards |
+| [`half-known-tile-offered`](half-known-tile-offered.md) | A view server offers a tile of which it knows only some shards |
+| [`cut-opens-wall`](cut-opens-wall.md) | A cut from a view server to a server lets honest players through guards |
+| [`old-offers-outdate-new`](old-offers-outdate-new.md) | After clocks go back, a returning player meets nobody |
+| [`set-back-clocks-empty-rewinds`](set-back-clocks-empty-rewinds.md) | After clocks go back, rewinds are empty and say that they are whole |
+| [`thawed-view-cuts-corners`](thawed-view-cuts-corners.md) | A view server that stood still answers rewinds from a straight line |
+| [`border-bends-paths`](border-bends-paths.md) | Neighbours are drawn on chords after a change of view server |
+| [`skewed-clock-skips-reads`](skewed-clock-skips-reads.md) | One server's clock makes views skip reads that rewinds use |
+| [`rider-drawn-off-rewind`](rider-drawn-off-rewind.md) | A rider is drawn on its seat, and rewound on foot |
+| [`partial-views-keep-ghosts`](partial-views-keep-ghosts.md) | Players who have gone are drawn for as long as views are partial |
+| [`stance-fells-neighbours`](stance-fells-neighbours.md) | One player's body ends a server for each of its neighbours |
+| [`xdp-answers-from-elsewhere`](xdp-answers-from-elsewhere.md) | With AF_XDP on a second card, replies leave from the wrong address |
+| [`bond-failover-bars-logins`](bond-failover-bars-logins.md) | Every server calls itself deaf while play goes on |
+| [`xdp-lags-behind-routes`](xdp-lags-behind-routes.md) | AF_XDP follows a new router late on a machine with many routes |
+| [`xdp-keeps-dead-neighbour`](xdp-keeps-dead-neighbour.md) | AF_XDP keeps a neighbour's old card |
+| [`xdp-drops-class-e`](xdp-drops-class-e.md) | The direct paths drop addresses in 240.0.0.0/4 |
+| [`retries-exhaust-data-plane`](retries-exhaust-data-plane.md) | A server's retries use up its data plane's descriptors |
+| [`views-keep-dead-flow`](views-keep-dead-flow.md) | A client keeps its dead flows to the view servers |
+| [`far-clients-refuse-referrals`](far-clients-refuse-referrals.md) | A distant client takes every referral for forged |
+| [`slow-names-bar-views`](slow-names-bar-views.md) | A view server cannot join while names take over a second |
+| [`slow-core-is-deposed`](slow-core-is-deposed.md) | Long passes make a slow server seem dead, again and again |
+| [`commands-overload-players`](commands-overload-players.md) | A gift to a million offline players leaves a tenth of inputs on time |
+| [`dear-steps-drop-inputs`](dear-steps-drop-inputs.md) | With dear steps, fillers take inputs before time slows |
+| [`bad-machine-regains-shards`](bad-machine-regains-shards.md) | A bad machine gets more than its share back at once |
+| [`absence-opens-logins`](absence-opens-logins.md) | A cluster closes far below its room, and admits several times as many while a server is away |
+| [`refused-with-three-followers`](refused-with-three-followers.md) | A quick ramp of logins is refused while there is room |
+| [`far-players-pause-long`](far-players-pause-long.md) | At a round trip near 2 s, a crash pauses a player for 5 s |
+| [`fillers-keep-dead-port`](fillers-keep-dead-port.md) | A client keeps a port that is dead on the way up |
+| [`far-mount-not-offered`](far-mount-not-offered.md) | A rider falls off a mount that is teleported far away |
+| [`stack-flickers`](stack-flickers.md) | Players on one spot flicker in a view |
+| [`first-priority-comes-late`](first-priority-comes-late.md) | A view server's first priority is noticed late |
+| [`outfits-overfill-first-view`](outfits-overfill-first-view.md) | With outfits, a first view names fewer than 32 |
+| [`zones-share-a-replica`](zones-share-a-replica.md) | With three followers and five zones, two replicas share a zone |
+| [`survival-claimed-after-crash`](survival-claimed-after-crash.md) | Just after a crash, `status` says that another would be survived |
+| [`newcomer-reports-stall`](newcomer-reports-stall.md) | A server that has just started calls every shard stalled |
+| [`drain-denies-survival`](drain-denies-survival.md) | With three followers, `drain` says that no crash would be survived |
+| [`quarantine-lacks-bodies`](quarantine-lacks-bodies.md) | A quarantine's record lacks the bodies that the failed step met |
+| [`stopped-time-called-dropped`](stopped-time-called-dropped.md) | The lab has no verdict on inputs that are lost in slowed time |
+
+### Mended
+
+| Bug | What happens |
+| --- | --- |
+| [`shortage-needs-operator`](shortage-needs-operator.md) | One crash in a deep shortage of network stalls shards until an operator speaks |
+| [`late-server-keeps-shards`](late-server-keeps-shards.md) | A slow server in a nearly full fleet could not be drained |
+| [`way-back-loses-shard`](way-back-loses-shard.md) | Going back from an upgrade makes shard 0 unreadable |
+| [`old-build-drops-shard`](old-build-drops-shard.md) | An earlier release takes disks that it cannot read |
+| [`release-steps-differ`](release-steps-differ.md) | Rust 1.95 drops a subtraction from a step, in release builds only |
+| [`slow-disks-spoil-seals`](slow-disks-spoil-seals.md) | With slow disks, a crash of the game on several servers lost confirmed steps |
+| [`slowed-time-skips-saves`](slowed-time-skips-saves.md) | In slowed time, rows grow ten times as old as the manual's bound |
+| [`restore-ends-servers`](restore-ends-servers.md) | A restore of quarantined players ends a server for each again |
+| [`upgrade-doubts-no-facts`](upgrade-doubts-no-facts.md) | An upgrade leaves the facts in doubt, if there has never been one |
+| [`way-back-needs-resume`](way-back-needs-resume.md) | A server that leaves during an upgrade stalls the way back |
+| [`netlink-ends-upgrade`](netlink-ends-upgrade.md) | A patch passes its checks, and then ends every server |
+| [`memif-secret-ends-patch`](memif-secret-ends-patch.md) | A secret that servers have taken ends them all at the next patch |
+| [`paused-server-undoes-fact`](paused-server-undoes-fact.md) | A paused machine commits a change long after its deadline |
+| [`paused-server-accepts-loss`](paused-server-accepts-loss.md) | A paused machine takes an operator's word after its deadline |
+| [`paused-server-kicks-again`](paused-server-kicks-again.md) | A kick acts a second time when its server wakes |
+| [`deletion-misses-token`](deletion-misses-token.md) | A deletion lets an earlier token in |
+| [`repeated-kick-misses-token`](repeated-kick-misses-token.md) | A repeated kick leaves a token from stepped clocks good |
+| [`late-copy-outlives-key`](late-copy-outlives-key.md) | A command with a long deadline is applied twice |
+| [`late-deletion-erases-player`](late-deletion-erases-player.md) | A deletion's late copy erases a new life |
+| [`client-refusal-lands-late`](client-refusal-lands-late.md) | `AdminClient` says that a command was refused, and it is then applied |
+| [`repeat-accepts-later-loss`](repeat-accepts-later-loss.md) | A repeated acceptance gives up a later loss of facts |
+| [`empty-key-drops-change`](empty-key-drops-change.md) | With an empty key, a change of facts gets 200 and is not made |
+| [`clocks-revive-request`](clocks-revive-request.md) | After the clocks go back, an expired change undoes a confirmed one |
+| [`thawed-zone-gives-old-facts`](thawed-zone-gives-old-facts.md) | A woken server gives old facts |
+| [`thawed-server-hides-loss`](thawed-server-hides-loss.md) | A woken server's tokens hide a loss from its players |
+| [`empty-shard-lacks-facts`](empty-shard-lacks-facts.md) | A shard with an empty log steps without confirmed facts |
+| [`read-shows-unconfirmed-fact`](read-shows-unconfirmed-fact.md) | A read gives a fact that later goes back |
+| [`slow-notes-stop-facts`](slow-notes-stop-facts.md) | Slow disks stop all changes of facts |
+| [`writer-lacks-shard-zero`](writer-lacks-shard-zero.md) | One cut link fails a fifth of all changes of facts |
+| [`door-waits-for-failover`](door-waits-for-failover.md) | A door that is put as shard 0's leader dies moves distant players |
+| [`second-rescue-drops-events`](second-rescue-drops-events.md) | A second `save-disks` replaced the events that the first had kept |
+| [`store-loses-kept-events`](store-loses-kept-events.md) | A store that went back after `save-disks` was believed, and its events were gone |
+| [`merge-leaves-kept-events`](merge-leaves-kept-events.md) | `merge-store` brought the players back, and not the kept events |
+| [`events-stranded-again`](events-stranded-again.md) | A new cluster of a version without events never gave the restored ones |
+| [`restored-events-collide`](restored-events-collide.md) | A restore took a new cluster's own events for repeats of the backup's |
+| [`unsaved-events-rescued`](unsaved-events-rescued.md) | `save-disks --others-are-lost` gave events that were never saved |
+| [`kept-events-not-counted`](kept-events-not-counted.md) | `status` and the alerts left out the events that `save-disks` had kept |
+| [`repeated-restore-doubles-gap`](repeated-restore-doubles-gap.md) | A second restore reported the backup's dropped events again |
+| [`backup-keeps-deleted-events`](backup-keeps-deleted-events.md) | A backup held a deleted player's unread events |
+| [`slowed-time-drops-all`](slowed-time-drops-all.md) | In slowed time, most players at 200 ms or more lose nearly all their inputs |
+| [`leavers-prolong-overload`](leavers-prolong-overload.md) | Players who leave an overload cause failovers, and pauses of 17 s |
+| [`slow-disks-bar-takeovers`](slow-disks-bar-takeovers.md) | With slow disks, a freeze of half a second stopped players for over 40 s |
+| [`slow-disks-false-survival`](slow-disks-false-survival.md) | With slow disks, `status` said that a crash would be survived, and it was not |
+| [`restart-needs-gigabytes`](restart-needs-gigabytes.md) | A restart took four times the memory of play |
+| [`clock-stays-slow`](clock-stays-slow.md) | A slow device loses 95% of its inputs for good |
+| [`planned-move-drops-inputs`](planned-move-drops-inputs.md) | A drain drops distant players' inputs |
+| [`hoarders-slow-time`](hoarders-slow-time.md) | Bursts of legal inputs pause other players |
+| [`slowed-goodbye-drops-inputs`](slowed-goodbye-drops-inputs.md) | A player who leaves in slowed time loses its last two seconds |
+| [`slowed-frames-fall-behind`](slowed-frames-fall-behind.md) | In slowed time, a game with few frames loses most of its inputs |
+| [`slowed-time-trails`](slowed-time-trails.md) | In slowed time, a player's world time trails by more than 2.4 s |
+| [`slow-repair-in-overload`](slow-repair-in-overload.md) | Repair took 13 to 30 s in an overloaded fleet |
+| [`one-player-ejects-servers`](one-player-ejects-servers.md) | One player within its allowance had three servers of four ejected |
+| [`one-player-halves-room`](one-player-halves-room.md) | One player had newcomers refused by a fleet with room |
+| [`hoarders-eject-servers`](hoarders-eject-servers.md) | Six accounts that saved up their inputs had three servers of four ejected |
+| [`copied-bundles-eject`](copied-bundles-eject.md) | Copies of a server's bundles had that server ejected |
+| [`stranger-inflates-lateness`](stranger-inflates-lateness.md) | A stranger's junk had a server ejected for a path that no player used |
+| [`relay-secret-ejects`](relay-secret-ejects.md) | A relay with no player had two servers of four ejected |
+| [`lead-relay-wait`](lead-relay-wait.md) | A relay's own wait for bundles had sound servers ejected |
+| [`recovered-server-stays-empty`](recovered-server-stays-empty.md) | A server that had recovered stayed empty beside full ones |
+| [`link-limit-stays`](link-limit-stays.md) | After two short queues, logins stayed closed for good |
+| [`lab-accuses-sound-servers`](lab-accuses-sound-servers.md) | On links that lose bursts, the lab reported violations that were none |
+| [`lost-offer-fails-run`](lost-offer-fails-run.md) | With contact, the lab failed the scenario `lossy` |
+| [`contact-stalls-lab`](contact-stalls-lab.md) | With contact, a client's outage hung the lab |
+| [`lab-leaves-contact-out`](lab-leaves-contact-out.md) | A trial of a game with contact passed with nobody solid |
+| [`bad-players-open-walls`](bad-players-open-walls.md) | A view server that is stuck keeps its tiles, and their walls open |
+| [`pose-tick-runs-ahead`](pose-tick-runs-ahead.md) | In JavaScript, a neighbour's `tick` is ahead of its place |
+| [`blocked-puck-crosses-plate`](blocked-puck-crosses-plate.md) | The tutorial's puck tells of a plate that it was kept from |
+| [`login-outruns-send-rate`](login-outruns-send-rate.md) | At a low send rate, a distant player loses its first inputs |
+| [`unlisted-for-ten-seconds`](unlisted-for-ten-seconds.md) | Logins wait 9 s after etcd and the store have both restarted |
+| [`moves-called-failovers`](moves-called-failovers.md) | An ejection is listed and logged as a failover |
+| [`late-alert-never-fires`](late-alert-never-fires.md) | An alert whose label keeps changing never fires |
+| [`new-backup-fails-early`](new-backup-fails-early.md) | The new `backup` fails on servers of 0.7 |
+| [`old-relay-blames-secret`](old-relay-blames-secret.md) | Nothing says that a relay needs an upgrade |
+| [`patch-script-misreads-seed`](patch-script-misreads-seed.md) | The script for Kubernetes stages the wrong world for view servers |
+| [`dashboard-forgets-cause`](dashboard-forgets-cause.md) | The dashboard forgets why a server was ejected |
+| [`dashboard-contradicts-itself`](dashboard-contradicts-itself.md) | The dashboard's figures disagree |
+| [`shove-kills-servers`](shove-kills-servers.md) | Hockey's shove presses its button for a kill |
+| [`hockey-hides-loss`](hockey-hides-loss.md) | Hockey's page does not tell of a loss |
+| [`hockey-misleads`](hockey-misleads.md) | Hockey's page draws shoves that were not made, and explains nothing |
+| [`phone-hides-figures`](phone-hides-figures.md) | In a small window, Skyreach's panels cover each other |
+| [`stale-words-after-restart`](stale-words-after-restart.md) | Skyreach's page keeps a message that is no longer true |
+| [`offers-unsent`](offers-unsent.md) | With contact, the lab passed runs whose replay had failed |
+| [`patch-after-moves`](patch-after-moves.md) | A patch sets spare replicas aside as unreadable |
+| [`stall-opens-walls`](stall-opens-walls.md) | A leader takes its own stall for the end of the view servers |
+| [`stalled-disk-hoards-threads`](stalled-disk-hoards-threads.md) | A stalled disk blocks a thread for each change of facts |
+| [`stop-at-switch-crashes`](stop-at-switch-crashes.md) | SIGTERM during a patch's switch counts as a crash |
+| [`stored-fences-misread`](stored-fences-misread.md) | The offers on the disks of `04a29ea8` are misread |
+
+## Found from `9f52cbd2` until then
 
 ### Lost data and wrong saved states
 

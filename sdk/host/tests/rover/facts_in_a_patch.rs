@@ -72,9 +72,10 @@ fn a_server_that_has_missed_a_patch_changes_no_fact_until_it_has_asked_the_coord
     assert_eq!(stale.facts().unwrap(), before);
 
     // The coordinator has in fact gone back, and the fence must not outlast that.
+    // With its peers frozen the change cannot be confirmed, so no read may show it.
     wait_until("the fence is passed", || {
-        put(&stale, "wind", "07000000").ok();
-        stale.facts().is_ok_and(|it| it != before)
+        let refusal = put(&stale, "wind", "07000000").err();
+        refusal.is_some_and(|it| it.to_string().contains("the store has the change"))
     });
 }
 
