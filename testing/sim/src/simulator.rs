@@ -10,6 +10,7 @@ use surefoot_game::{Loaded, PLANTED_PANIC, Playtest, Time};
 use surefoot_node::map::ServerId;
 
 use crate::contact::Doorway;
+use crate::keepers::KnownIssue;
 use crate::plan::{Fixed, Plan};
 use crate::rng::Rng;
 use crate::world::{WORLD_SEED, World};
@@ -48,7 +49,7 @@ impl<G: Playtest> Simulator<G> {
             return crate::crowd::run(rng, outcome, plan.story == Story::Riding);
         }
         if plan.story == Story::Facts {
-            return crate::keepers::run(outcome);
+            return crate::keepers::run(outcome, None);
         }
         match plan.scene {
             Some(_) => run_with_contact(plan, rng, outcome),
@@ -84,8 +85,13 @@ fn run_with_contact(plan: Plan, rng: Rng, outcome: Outcome) -> Outcome {
 
 /// Runs one seed of the story `facts`, which is the same for every game.
 pub fn run_facts(seed: u64) -> Outcome {
+    run_facts_with(seed, None)
+}
+
+/// The same, or else with no fault but that of a `known` issue.
+pub fn run_facts_with(seed: u64, known: Option<KnownIssue>) -> Outcome {
     let fixed = Fixed { story: Some(Story::Facts), ..Fixed::default() };
-    crate::keepers::run(Outcome::new(seed, &Plan::draw(&fixed, &mut Rng::new(seed))))
+    crate::keepers::run(Outcome::new(seed, &Plan::draw(&fixed, &mut Rng::new(seed))), known)
 }
 
 /// [`Simulator::sweep`], for any way to `run` a seed.

@@ -352,6 +352,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bad-machines-stay")]
+    fn among_noisy_machines_one_that_is_far_later_loses_most_players_within_ten_seconds() {
+        let kept = |usual| {
+            let (mut rig, intervals) = (Rig::new(), 10_000 / INTERVAL.as_millis() as u32);
+            rig.run(intervals, usual, |_| Late { held_up: 0.3, all: 0.3 });
+            rig.1.sessions
+        };
+        assert_eq!(kept(0.0), 0);
+        let kept = kept(0.005);
+        assert!(kept < 50, "bad-machines-stay: it keeps {kept} of 100");
+    }
+
+    #[test]
     #[should_panic(expected = "bad-machine-regains-shards")]
     fn among_noisy_machines_one_that_was_emptied_gets_players_only_in_steps_however_long_it_waits()
     {

@@ -8,6 +8,7 @@ mod backend;
 mod executor;
 mod host;
 mod judge;
+mod known_issues;
 mod nemesis;
 mod operator;
 mod shard;
@@ -36,6 +37,7 @@ use self::backend::MOST_GROUPS;
 use self::executor::Executor;
 use self::host::Machine;
 use self::judge::{Judge, Verdict};
+pub use self::known_issues::KnownIssue;
 use self::nemesis::Fault;
 use self::shard::Shard;
 use self::store::Store;
@@ -153,7 +155,7 @@ struct Scene {
     outcome: RefCell<Outcome>,
 }
 
-pub(crate) fn run(mut outcome: Outcome) -> Outcome {
+pub(crate) fn run(mut outcome: Outcome, known: Option<KnownIssue>) -> Outcome {
     let mut rng = Rng::new(outcome.seed);
     let plan = Plan::draw(&mut rng);
     outcome.plan = format!("{plan:?}");
@@ -178,7 +180,7 @@ pub(crate) fn run(mut outcome: Outcome) -> Outcome {
         fingerprint,
         outcome: outcome.into(),
     });
-    scene.tasks.spawn(None, scene.clone().tell());
+    scene.tasks.spawn(None, scene.clone().tell(known));
     let ran = catch_unwind(AssertUnwindSafe(|| {
         while !scene.is_over.get() {
             crate::trace::set_time(scene.now());
@@ -197,12 +199,17 @@ pub(crate) fn run(mut outcome: Outcome) -> Outcome {
 }
 
 impl Scene {
-    async fn tell(self: Rc<Self>) {
+    async fn tell(self: Rc<Self>, known: Option<KnownIssue>) {
         self.map.borrow_mut().runs.push(Run(0));
         self.tasks.spawn(None, self.clone().gossip());
         futures::future::join_all(self.ids().into_iter().map(|it| self.start(it))).await;
         self.tasks.spawn(None, self.clone().run_backend());
         self.sleep_millis(500..=1_000).await;
+        if let Some(known) = known {
+            self.is_quiet.set(true);
+            self.note(self.show(known).await, "with that fault alone");
+            return self.is_over.set(true);
+        }
         self.copy_store();
         for _ in 0..self.plan.rounds {
             self.trouble().await;

@@ -10,7 +10,7 @@ use super::{COORDINATOR, Scene, end_of};
 
 const FAILS_OVER_AFTER: Duration = Duration::from_millis(300);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Shard {
     /// Every value that the head has had. A salvage may go on from any.
     heads: Vec<FactsHead>,

@@ -66,7 +66,7 @@ impl Scene {
         .await
     }
 
-    async fn must_put(&self, server: ServerId, value: u8) -> Verdict {
+    pub async fn must_put(&self, server: ServerId, value: u8) -> Verdict {
         for _ in 0..5 {
             if let Some(Ok(())) = self.put(server, put(0, value), millis(13_000)).await {
                 return Ok(());
@@ -76,11 +76,11 @@ impl Scene {
         Err(("a stall", format!("server {} puts no door", server.0)))
     }
 
-    async fn door_at(&self, server: ServerId) -> Option<u8> {
+    pub async fn door_at(&self, server: ServerId) -> Option<u8> {
         self.ask(server, async |it| it.read(first_door).await).await?.ok()?
     }
 
-    fn two_servers(&self) -> (ServerId, ServerId) {
+    pub fn two_servers(&self) -> (ServerId, ServerId) {
         let one = self.any_server();
         (one, ServerId((one.0 + 1) % self.ids().len() as u16))
     }
