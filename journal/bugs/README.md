@@ -11,7 +11,14 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | Bug | What happens |
 | --- | --- |
 | [`event-wiped-unheard`](event-wiped-unheard.md) | An event that the server does not hear is lost to a reset in the same call |
+| [`facts-go-back`](facts-go-back.md) | An old store and old disks take facts back with no report |
+| [`busy-player-forgets-key`](busy-player-forgets-key.md) | A late copy of a command is applied again |
+| [`many-kicks-forget-key`](many-kicks-forget-key.md) | A late copy of a kick acts again |
 | [`new-cluster-reuses-keys`](new-cluster-reuses-keys.md) | A new cluster's events can have the keys of the old cluster's |
+| [`restored-event-comes-late`](restored-event-comes-late.md) | A backup's event comes after later ones of its player |
+| [`two-stores-old-facts`](two-stores-old-facts.md) | A server on another copy of the store gives old facts |
+| [`loss-undoes-release`](loss-undoes-release.md) | A released player is in quarantine again |
+| [`sleeper-misses-kick`](sleeper-misses-kick.md) | A kicked client logs in again by itself after `adopt-store` |
 | [`emptied-cluster-goes-back`](emptied-cluster-goes-back.md) | A client's tick falls when its cluster is replaced by an empty one |
 | [`heir-regains-slowed-time`](heir-regains-slowed-time.md) | A takeover grants the time that was slowed |
 | [`shortage-opens-walls`](shortage-opens-walls.md) | In a shortage of CPU, honest players walk through guards |
@@ -25,6 +32,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`skewed-clock-skips-reads`](skewed-clock-skips-reads.md) | One server's clock makes views skip reads that rewinds use |
 | [`rider-drawn-off-rewind`](rider-drawn-off-rewind.md) | A rider is drawn on its seat, and rewound on foot |
 | [`partial-views-keep-ghosts`](partial-views-keep-ghosts.md) | Players who have gone are drawn for as long as views are partial |
+| [`withholders-slow-time`](withholders-slow-time.md) | Clients can slow the time of a congested worker |
 | [`stance-fells-neighbours`](stance-fells-neighbours.md) | One player's body ends a server for each of its neighbours |
 | [`xdp-answers-from-elsewhere`](xdp-answers-from-elsewhere.md) | With AF_XDP on a second card, replies leave from the wrong address |
 | [`bond-failover-bars-logins`](bond-failover-bars-logins.md) | Every server calls itself deaf while play goes on |
@@ -38,7 +46,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-core-is-deposed`](slow-core-is-deposed.md) | Long passes make a slow server seem dead, again and again |
 | [`commands-overload-players`](commands-overload-players.md) | A gift to a million offline players leaves a tenth of inputs on time |
 | [`dear-steps-drop-inputs`](dear-steps-drop-inputs.md) | With dear steps, fillers take inputs before time slows |
+| [`bad-machines-stay`](bad-machines-stay.md) | In a noisy fleet, a late server keeps its players for too long |
 | [`bad-machine-regains-shards`](bad-machine-regains-shards.md) | A bad machine gets more than its share back at once |
+| [`reads-pulse`](reads-pulse.md) | A read costs a datagram to half of the servers |
 | [`absence-opens-logins`](absence-opens-logins.md) | A cluster closes far below its room, and admits several times as many while a server is away |
 | [`refused-with-three-followers`](refused-with-three-followers.md) | A quick ramp of logins is refused while there is room |
 | [`far-players-pause-long`](far-players-pause-long.md) | At a round trip near 2 s, a crash pauses a player for 5 s |

@@ -50,6 +50,14 @@ test('an ejected server is named with its cause, is not late, and has no room', 
   assert.match(await tile('Sessions').textContent(), /of 200 at most/);
 });
 
+test('a server that is late for its players is named with its share and its cause', async (t) => {
+  const figures = healthy();
+  figures.punctuality[2] = { on_time_share: 0.9, breach: ['stalled', 'its machine keeps it from running'] };
+  const { page, row } = await open(t, figures);
+  await page.getByText('server 2 is late for 10.0% of its inputs: its machine keeps it from running').waitFor();
+  assert.match(await row(2).textContent(), /90.00% · stalled/);
+});
+
 test('a server that does not answer is neither fit nor on time', async (t) => {
   const figures = healthy();
   delete figures.totals[3];

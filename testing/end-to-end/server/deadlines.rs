@@ -157,6 +157,9 @@ fn a_deadline_that_has_passed_stays_past_when_the_clocks_are_set_back() {
     let clock = [0, 1, 2].map(|server| rig.start_with_a_clock_to_set(server))[0].clone();
     let admin = rig.admin(0);
     crate::wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    // Only a date that has stood for a while can be seen to fall.
+    crate::wait_until("there is a date", || admin.world_time().is_ok());
+    std::thread::sleep(Duration::from_secs(1));
     let passed = in_seconds(-1);
     std::fs::write(&clock, "-200").unwrap();
     let has_fallen = || admin.world_time().is_ok_and(|it| (it.0 as i64) < passed);

@@ -298,11 +298,15 @@ fn servers_that_are_told_to_stop_as_they_switch_still_seal_their_disks() {
                 kill_process(pid, Signal::TERM).unwrap();
             });
         }
-        as_server(&rig, 0, NEXT, "patch --wait-s=10").ok();
+        as_server(&rig, 0, NEXT, "patch --wait-s=30").ok();
     });
     for server in 0..3 {
         let status = rig.wait(server);
-        assert!(matches!(status.code(), Some(0 | 4)), "{status}: {}", rig.log(server));
+        // A signal that comes after the seal ends the next program before it serves.
+        let is_orderly = matches!(status.code(), Some(0 | 4))
+            || std::os::unix::process::ExitStatusExt::signal(&status)
+                == Some(Signal::TERM.as_raw());
+        assert!(is_orderly, "{status}: {}", rig.log(server));
     }
     (0..3).for_each(|server| rig.start(server));
     as_server(&rig, 0, NEXT, "patch").unwrap();

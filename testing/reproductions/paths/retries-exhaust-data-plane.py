@@ -16,6 +16,9 @@ def check(cluster, is_control):
     cluster.start_all()
     files = lambda: len(os.listdir(f"/proc/{plane}/fd"))
     within(5 if is_control else 80, lambda: files() > 1020)
+    before = files()
+    if within(2, lambda: before < files() <= 1020):
+        raise Unsure("the data plane's files are still running out")
     say(f"the data plane has {files()} open files")
     cluster.processes[1].terminate()
     cluster.processes[1].wait()

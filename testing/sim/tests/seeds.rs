@@ -166,6 +166,12 @@ fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
 }
 
 #[test]
+fn a_command_is_not_kept_out_by_a_cut_just_after_a_restart_of_the_store() {
+    let verdict = Simulator::<Skyreach>::new(Fixed::default()).run(70_006_065).verdict();
+    assert!(!verdict.contains("kept out"), "{verdict}");
+}
+
+#[test]
 #[should_panic(expected = "balance-moves-in-shortage")]
 fn no_shard_moves_while_every_server_is_short() {
     let fixed = Fixed { story: Some(Story::Shortage), ..Fixed::default() };

@@ -77,6 +77,7 @@ fn a_server_that_has_missed_a_patch_changes_no_fact_until_it_has_asked_the_coord
         let refusal = put(&stale, "wind", "07000000").err();
         refusal.is_some_and(|it| it.to_string().contains("the store has the change"))
     });
+    assert!(!stale.facts().is_ok_and(|it| it != before));
 }
 
 /// Backs up a wind of each strength, deletes them all, and patches to a game that migrates clumsily.

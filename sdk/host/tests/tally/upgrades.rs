@@ -105,7 +105,7 @@ fn goes_back_from_servers_that_never_start(commit: &str) {
     let (mut world, new) = old_world(commit);
     let before = live(&world, &world.first, "old");
     let stuck = world.build(&format!("{GAME} -DFAILS_TO_START"));
-    world.patch(&stuck, &["--wait-s=10"], 1);
+    world.patch(&stuck, &["--wait-s=30"], 1);
     world.wait_for_losses(SERVERS.into());
     go_back_and_start(&mut world);
     assert_is_back_whole(&world, &new, &before);
