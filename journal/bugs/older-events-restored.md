@@ -13,6 +13,8 @@ It was found while [`dropped-events-revived`](dropped-events-revived.md) was men
 
 ## The mend
 
+This first rule lost too many events: see [`second-backup-loses-events`](second-backup-loses-events.md) for the present one.
+
 A leader now judges the backup's events in the step that logs them, so no read can come in between. No entry or snapshot has a new field.
 
 | The shard | Takes |
@@ -33,7 +35,7 @@ The first version went by the count of acknowledged events, which starts again w
 
 ## What it costs, and what is left
 
-If players have played in the new cluster and the backend has acknowledged their events, a later restore gives none of the backup's in those shards. So restore before anybody plays.
+A player who has played in the new cluster loses its earlier events in the backup, as a gap. So restore before anybody plays.
 
 By the code, the order still breaks if the **old** cluster dropped the events after the backup, and then gave later ones. The new cluster knows nothing of that, and only the backend does. That has not been run.
 

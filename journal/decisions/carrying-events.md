@@ -60,7 +60,7 @@ At first it made an exception if it had accepted a loss since, or its count was 
 | Count the backup's events as `dropped` | Most were probably acknowledged. `follows_loss` already says that some may be gone |
 | **Take none, and report `follows_loss`** | The cost: a restore straight after a loss no longer gives events that it could have given in order. They are still in the file, and a `PUT` without `cursor` gives them |
 
-A new cluster cannot know what was acknowledged after the backup, so it gives them all, unless [it may have given later ones itself](../bugs/older-events-restored.md).
+A new cluster cannot know what was acknowledged after the backup, so it gives them all, unless [it may have given later ones itself](../bugs/older-events-restored.md). It tells that [player by player](../bugs/second-backup-loses-events.md).
 
 ## Under load
 

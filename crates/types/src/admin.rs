@@ -132,7 +132,7 @@ pub enum Request {
     /// The same for [`Request::Commands`].
     CommandsIfSmall { session: SessionId },
     /// Puts events from before `era` in front of the shard's own, unless it has taken some for that era
-    /// or a later one. If it `may_be_late`, it takes only those that are [in order](CarriedEvents::in_order).
+    /// or a later one. If it `may_be_late`, it takes only those that cannot follow later ones of their players.
     /// Gives [`Response::LeftOut`] either way.
     CarryEvents { shard: ShardId, era: Era, carried: Box<CarriedEvents>, may_be_late: bool },
     /// Has the player remember the key of a command or a deletion for so many more ticks of play. It fails with

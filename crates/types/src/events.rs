@@ -62,7 +62,8 @@ impl Event {
         Event { session, tick, index, world_time, game_version: 0, bytes }
     }
 
-    fn key(&self) -> EventKey {
+    /// Its session, tick and index.
+    pub fn key(&self) -> EventKey {
         (self.session, self.tick, self.index)
     }
 }
@@ -84,6 +85,11 @@ impl EventCursor {
         u64::from(era.0) * COUNTS_PER_ERA + (self.count % COUNTS_PER_ERA).min(1)
     }
 
+    /// Whether it has passed no event, nor any gap.
+    pub fn is_at_start(self) -> bool {
+        self.count.is_multiple_of(COUNTS_PER_ERA)
+    }
+
     /// Whether the shard has taken those of `era`, or of a later one.
     pub fn has_carried(self, era: Era) -> bool {
         self.count >= u64::from(era.0) * COUNTS_PER_ERA
@@ -103,7 +109,7 @@ impl CarriedEvents {
     /// Adds `later` ones, and keeps as many of the newest as a shard does. It keeps no key twice, since a
     /// backend would take the second for a repeat. Another event under a known key counts as dropped.
     pub fn extend(&mut self, mut later: CarriedEvents) {
-        let known = by_key(&self.events);
+        let known = BTreeMap::from_iter(self.events.iter().map(|it| (it.key(), it)));
         let repeats = later.events.extract_if(.., |it| known.contains_key(&it.key()));
         let collisions = repeats.filter(|it| known[&it.key()] != it).count();
         self.events.extend(later.events);
@@ -118,29 +124,6 @@ impl CarriedEvents {
         let left_out = (excess + collisions) as u64;
         self.dropped = self.dropped.saturating_add(later.dropped).saturating_add(left_out);
     }
-
-    /// The part of a backup's events that cannot come after later ones of their players, and how many
-    /// are left out. `own` has all of the shard's unread events, which the backend may have been shown.
-    ///
-    /// It is `None` once the shard has forgotten an event, because that may have been any player's.
-    pub fn in_order(&self, own: &EventPage, is_salvaged: bool) -> (Option<CarriedEvents>, u32) {
-        let first = own.next.count - own.events.len() as u64;
-        let has_all = !is_salvaged && own.dropped == 0 && first.is_multiple_of(COUNTS_PER_ERA);
-        let unread = by_key(&own.events);
-        // A player's next one, in that order, is this very event, or else one that it cannot come before.
-        let fits = |it: &&Event| match unread.range(it.key()..).next() {
-            Some((_, next)) if next.session == it.session => next == it,
-            _ => has_all,
-        };
-        let events = Vec::from_iter(self.events.iter().filter(fits).cloned());
-        let left_out = (self.events.len() - events.len()) as u32;
-        let dropped = self.dropped.saturating_add(left_out.into());
-        (has_all.then_some(CarriedEvents { events, dropped }), left_out)
-    }
-}
-
-fn by_key(events: &[Event]) -> BTreeMap<EventKey, &Event> {
-    events.iter().map(|it| (it.key(), it)).collect()
 }
 
 /// The oldest of a shard's events that have not been acknowledged.
@@ -175,39 +158,9 @@ mod tests {
     fn another_clusters_event_under_a_known_key_is_counted_as_dropped() {
         let theirs = Event { bytes: [7][..].into(), ..events(&[(1, 9)]).remove(0) };
         let backup = CarriedEvents { events: vec![theirs], dropped: 0 };
-        let next = EventCursor { era: Era(7), count: 1 };
-        let own = EventPage { events: events(&[(1, 9)]), dropped: 0, follows_loss: true, next };
-        let gap = CarriedEvents { events: Vec::new(), dropped: 1 };
-        assert_eq!(backup.in_order(&own, false), (Some(gap), 1));
-
         let mut all = backup.clone();
         all.extend(backup.clone());
-        all.extend(CarriedEvents { events: own.events, dropped: 0 });
+        all.extend(CarriedEvents { events: events(&[(1, 9)]), dropped: 0 });
         assert_eq!(all, CarriedEvents { dropped: 1, ..backup });
-    }
-
-    #[test]
-    fn a_backup_loses_only_the_events_that_later_ones_may_have_overtaken() {
-        let backup =
-            CarriedEvents { events: events(&[(1, 5), (1, 20), (2, 5), (3, 5)]), dropped: 2 };
-        let own = |count, dropped| EventPage {
-            events: events(&[(1, 9), (3, 5), (3, 9)]),
-            dropped,
-            follows_loss: true,
-            next: EventCursor { era: Era(7), count },
-        };
-        let kept = CarriedEvents { events: events(&[(1, 20), (2, 5), (3, 5)]), dropped: 3 };
-        for count in [3, 3 + EventCursor::default().count_after_carrying(Era(6))] {
-            assert_eq!(backup.in_order(&own(count, 0), false), (Some(kept.clone()), 1));
-        }
-        let acknowledged = EventCursor { era: Era(5), count: 9 };
-        for (count, dropped, is_salvaged) in [
-            (4, 0, false),
-            (3 + acknowledged.count_after_carrying(Era(6)), 0, false),
-            (4, 1, false),
-            (3, 0, true),
-        ] {
-            assert_eq!(backup.in_order(&own(count, dropped), is_salvaged), (None, 3));
-        }
     }
 }

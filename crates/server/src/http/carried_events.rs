@@ -42,8 +42,8 @@ pub async fn export_events(
 ///
 /// A shard takes one such request in each era, so a repeat does nothing. Nor does one with the
 /// `cursor` of this very shard, which may have given later events of the same players since.
-/// With another cluster's `cursor`, it leaves out any that could come after later ones: all of them, if
-/// it has had events that are no longer unread. Without a `cursor` it takes all, whatever their order.
+/// With another cluster's `cursor`, it leaves out any that could come after later ones of their players,
+/// and counts those as dropped. Without a `cursor` it takes all, whatever their order.
 #[utoipa::path(put, path = "/v1/shards/{shard}/events", tag = "backup",
     params(("shard" = u16, Path), EventsImport), request_body = UnreadEvents,
     responses((status = 200, body = EventsImported)))]

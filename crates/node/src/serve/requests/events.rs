@@ -16,6 +16,7 @@ pub(in crate::serve) fn answer<G: Game>(
 ) {
     let (era, last_loss) = (serving.replica.sessions.era, serving.replica.sessions.last_loss);
     if serving.replica.sessions.events.is_advanced_by(after, era) {
+        begin_history(serving);
         serving.replica.record(&Entry::EventsAcknowledged(after));
     }
     let page = serving.replica.sessions.events.page(limit, era, last_loss);
@@ -34,18 +35,25 @@ pub(super) fn carry<G: Game>(
     (era, carried): (Era, &CarriedEvents),
     may_be_late: bool,
 ) -> Response {
-    let (sessions, is_salvaged) =
-        (&serving.replica.sessions, serving.placement.salvaged_in > Era(0));
     // Until the shard is in that era, a step could still be made for one of these events' ticks.
-    if sessions.era < era {
+    if serving.replica.sessions.era < era {
         return Response::Failed(Failure::Busy);
     }
+    begin_history(serving);
+    let queue = &serving.replica.sessions.events;
     let (taken, left_out) = match may_be_late {
-        true => carried.in_order(&sessions.events.page(usize::MAX, era, era), is_salvaged),
-        false => (Some(carried.clone()), 0),
+        true => queue.in_order(carried, serving.placement.salvaged_in > Era(0)),
+        false => (carried.clone(), 0),
     };
-    if let Some(taken) = taken.filter(|_| sessions.events.awaits(era)) {
+    if queue.awaits(era) {
         serving.replica.record(&Entry::EventsCarried(era, taken.into()));
     }
     Response::LeftOut(left_out)
+}
+
+/// It takes an entry, so that no snapshot has a history while an upgrade can still be taken back.
+fn begin_history<G: Game>(serving: &mut Serving<G>) {
+    if serving.replica.sessions.events.may_begin_history() {
+        serving.replica.record(&Entry::EventHistory);
+    }
 }

@@ -123,6 +123,38 @@ fn a_backup_takes_unread_events_to_a_new_cluster_with_other_shards() {
 }
 
 #[test]
+fn a_second_backup_gives_its_later_events_although_the_first_and_a_strangers_have_been_read() {
+    let mut studio = Studio::new();
+    studio.settings.push("cluster.shards=1".into());
+    let admin = studio.serve(server);
+    cross(&admin, 1);
+    cli(&studio, "backup");
+    fs::rename(studio.path("backup"), studio.path("rehearsal")).unwrap();
+    let (first, ..) = read(&admin);
+    cross(&admin, most_events(&first) + 1);
+    cli(&studio, "backup");
+    let (mut later, ..) = read(&admin);
+    later.retain(|it| !first.contains(it));
+    assert!(later.len() >= PLAYERS.len());
+    studio.crash();
+    forget_the_cluster(&studio);
+    fs::remove_dir_all(studio.path("store")).unwrap();
+
+    let admin = studio.serve(server);
+    play(&mut join(&admin, 9), way_to_plate, |it| it.events.count() > 0);
+    wait_until("the stranger has left", || admin.online().unwrap() == 0);
+    acknowledge(&admin);
+    run(studio.pointed(server().arg("restore").arg(studio.path("rehearsal"))), 0);
+    assert_eq!(read(&admin).0, first);
+    acknowledge(&admin);
+    studio.stop();
+    let admin = studio.serve(server);
+    cli(&studio, "restore");
+    let (events, gaps, _) = read(&admin);
+    assert_eq!((events, dropped(&gaps)), (later, 0));
+}
+
+#[test]
 fn a_restore_into_the_same_cluster_repeats_no_event_that_was_acknowledged() {
     let mut studio = Studio::new();
     let admin = studio.serve(server);
@@ -181,6 +213,7 @@ fn a_restore_revives_no_event_that_an_adoption_has_dropped() {
         studio.serve(server)
     });
     assert_eq!(events, []);
+    assert!(dropped(&gaps) >= PLAYERS.len(), "{gaps:?}");
     assert!(!gaps.is_empty() && gaps.iter().all(|it| it.follows_loss), "{gaps:?}");
 }
 
