@@ -11,14 +11,14 @@ By reading, there were two more ways in. A shard whose players had never stepped
 ## The mend
 
 A worker serves no player until its server has given it facts. It still leads, so shard 0 can confirm the change.
-The server ends that wait without facts only when it has found that the store has lost some, or may have. Only an operator can end that, and players then keep what they know, as the guide says.
+The server ends that wait without facts only when it has found that the store has lost some. Only an operator can end that, and players then keep what they know, as the guide says.
 
 A longer patience would only have moved the limit. Two other cures are in the decision above, and both change how the store keeps facts.
 
 ## What it costs
 
 - If every server restarts during a change, and shard 0 then stalls, no shard is served until that stall ends.
-- A server that has just started, and reaches neither the store nor any peer's API, serves nobody. If the others reach the store, it gives its shards away.
+- A server that has just started, and reaches neither the store nor any peer's API, serves nobody. If another has the facts, it [gives its shards away](factless-server-takes-shards.md).
 
 ## Tests
 

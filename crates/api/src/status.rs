@@ -62,7 +62,7 @@ pub struct ClusterStatus {
     /// `busy_percent`, `punctuality` (the `on_time_share` of the last five seconds' inputs, and what
     /// the rest were `late_because` of), `store`, `unsaved`, `events` (how many are `unread`, how many
     /// the `fullest` shard has, and the age of the oldest, `oldest_s`), `outvoted`, `lease_quorum`, `departures`, `followers`,
-    /// `lacks_coordinator`, and `is_drained` if a drain has emptied it).
+    /// `lacks_coordinator`, `lacks_facts` until it has the world's facts, and `is_drained` if a drain has emptied it).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
     /// Each has `id`, `epoch`, `era`, `leader`, `followers` and `health`, whose

@@ -89,6 +89,11 @@ impl Gate {
         self.position >= position
     }
 
+    /// Whether the workers still wait for their first facts.
+    pub fn keeps_workers_waiting(&self) -> bool {
+        self.passed.is_empty() && !self.has_given_up
+    }
+
     /// The last facts that have passed.
     pub fn last_passed(&self) -> Option<Arc<Facts>> {
         self.passed.last().cloned()

@@ -26,8 +26,8 @@ const CHECK_PRIMARY_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A marker that loses so many races is left to the next change, or to the servers that ask.
 const MARKER_TRIES: usize = 3;
-/// A server that has written no page of a renewal for so long is relieved.
-const RENEWER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
+/// Whoever has written no page of a renewal or a replacement for so long is taken to have died.
+const WRITER_IS_GONE_AFTER: Duration = Duration::from_secs(2);
 
 const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
     unless another puts them back, merge the store's later copy, or give `\"accept_loss\": true` to \
@@ -38,7 +38,7 @@ const MAY_HAVE_LOST: &str = "too many servers have not answered, or have lost th
     may know of later facts than shard 0 does: start or retire them, or give `\"accept_loss\": true` \
     to POST /v1/facts";
 const TORN: &str = "the store's facts are half replaced: unless a server finishes that, run \
-    `merge-store` again, or bring back any copy of the store";
+    `merge-store` again, or bring back any copy of the store, or run `accept-store-loss --facts`";
 
 /// It blocks, and so needs a thread of its own.
 pub struct Keeper {
@@ -47,6 +47,8 @@ pub struct Keeper {
     believed: Option<Run>,
     primary_checked_at: Time,
     racer: Racer,
+    /// The last head at which the log was found torn, and since when.
+    torn: Option<(Head, Time)>,
 }
 
 /// Whether the store may be used.
@@ -63,7 +65,8 @@ type Draft = (Append, Vec<Answer<u64>>);
 
 impl Keeper {
     pub(crate) fn new(queue: mpsc::Receiver<Job>) -> Keeper {
-        Keeper { queue, believed: None, primary_checked_at: Time(0), racer: Racer::default() }
+        let racer = Racer::default();
+        Keeper { queue, believed: None, primary_checked_at: Time(0), racer, torn: None }
     }
 
     /// Returns once the workers have been given the facts, or the first attempt to get them has failed.
@@ -143,7 +146,10 @@ impl Keeper {
             changes.retain(|it| !it.reply.is_canceled());
             match standing {
                 Standing::Doubted(why, _) => {
-                    facts.end_first_wait();
+                    // A mere doubt may end by itself, and show that the store has lost nothing.
+                    if why != MAY_HAVE_LOST {
+                        facts.end_first_wait().await;
+                    }
                     for refused in changes.extract_if(.., |it| !it.way.accepts_loss) {
                         refused.reply.send(Err(Refusal::unavailable(why))).ok();
                     }
@@ -182,9 +188,9 @@ impl Keeper {
                 read_store(facts).await?;
             }
             let (run, tip, is_torn) = facts.look(|it| (it.head().run, it.tip(), it.is_torn()));
-            ensure!(!is_torn, TORN);
+            ensure!(!is_torn || self.is_left_torn(facts), TORN);
             let is_in_term = head.term > 0 && head.run == run && tip.term <= head.term;
-            let is_believed = is_in_term && tip >= head.confirmed;
+            let is_believed = is_in_term && tip >= head.confirmed && !is_torn;
             facts.publish(is_believed)?;
             if is_believed {
                 self.believed = Some(run);
@@ -206,13 +212,22 @@ impl Keeper {
                 continue;
             }
             let was_believed = self.believed == Some(run) || facts.look(|it| it.has_term_in(run));
-            let (offer, is_sure) = facts.next_term(head, (run, tip), was_believed).await?;
+            let (offer, is_sure) =
+                facts.next_term(head, (run, tip), was_believed && !is_torn).await?;
             match (is_in_term, is_sure) {
+                _ if is_torn => return Ok(Standing::Doubted(TORN, offer)),
                 (true, _) => return Ok(Standing::Doubted(HAS_LOST, offer)),
                 (_, false) => return Ok(Standing::Doubted(MAY_HAVE_LOST, offer)),
                 _ => facts.offer(offer).await?,
             };
         }
+    }
+
+    /// Whether nobody goes on with the replacement that has torn the log.
+    fn is_left_torn(&mut self, facts: &Service<impl Host>) -> bool {
+        let (head, now) = (facts.look(Mirror::head), facts.host.now());
+        self.torn.take_if(|(last, _)| *last != head);
+        now - self.torn.get_or_insert((head, now)).1 >= WRITER_IS_GONE_AFTER
     }
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
@@ -383,7 +398,7 @@ async fn renew(facts: &Service<impl Host>, head: FactsHead) -> Result<()> {
     }
     let look = || facts.look(|it| (it.head(), it.awaits_renewal() && it.behind().is_none()));
     let (mut last, mut moved_at) = (look().0, host.now());
-    while host.now() - moved_at < RENEWER_IS_GONE_AFTER {
+    while host.now() - moved_at < WRITER_IS_GONE_AFTER {
         read_store(facts).await?;
         match look() {
             (head, awaits) if !awaits || head.run != last.run => break,

@@ -14,6 +14,7 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use surefoot_types::facts_head::Tip;
 use surefoot_types::map::ServerId;
 
 use crate::turns::POLL_EVERY;
@@ -93,11 +94,15 @@ impl<H: Host> Service<H> {
         }
     }
 
+    /// The one of those servers that holds most, and its tip.
+    pub(crate) async fn best_holder(&self, peers: Vec<ServerId>) -> Option<(Tip, ServerId)> {
+        let ask = |peer| async move { Some((self.ask(peer, Message::Ask).await?.held?, peer)) };
+        join_all(peers.into_iter().map(ask)).await.into_iter().flatten().max()
+    }
+
     /// Borrows from the one of those servers that holds most, if that is more than this one does.
     pub(crate) async fn borrow_from_best(&self, peers: Vec<ServerId>) -> Option<()> {
-        let ask = |peer| async move { Some((self.ask(peer, Message::Ask).await?.held?, peer)) };
-        let (theirs, peer) =
-            join_all(peers.into_iter().map(ask)).await.into_iter().flatten().max()?;
+        let (theirs, peer) = self.best_holder(peers).await?;
         let _one_at_a_time = self.borrowing.try_lock()?;
         let limit = match self.held() {
             Some(ours) if theirs > ours && theirs.term == ours.term => NEWS_WITHIN,

@@ -345,7 +345,7 @@ impl Mirror {
     }
 
     /// The same from a server, which knows the log to be `confirmed` up to that position. With no
-    /// changes and no new term, it does not move the tip.
+    /// changes and no new term, it does not move the tip. An accepted loss takes a torn log as it is.
     pub(crate) fn append_with_markers(
         &self,
         cluster: u64,
@@ -359,7 +359,12 @@ impl Mirror {
         let raised = raised.into_iter().filter(|(name, revision)| *revision > self.marker(name));
         let markers = raised.map(|(name, revision)| (name.into(), Some(revision)));
         let run = (term > self.tip.term).then(|| (format!("{RUN}{}", self.head.run.0), None));
-        self.append_after(markers.chain(run).collect(), cluster, term, least, changes)
+        let accepts_loss = changes.iter().any(|(name, _)| name == ACCEPTED_LOSS);
+        let torn = self.by_name.get(TORN).filter(|_| accepts_loss).map(|(at, _)| *at);
+        let markers = markers.chain(run).chain(torn.map(|_| (REPLACED.into(), None)));
+        let mut append = self.append_after(markers.collect(), cluster, term, least, changes);
+        append.removed.extend(torn);
+        append
     }
 
     /// The `markers` come first. A record's revision is its position, unless its marker gives another.

@@ -275,7 +275,13 @@ impl<H: Host> Service<H> {
 
     /// The first facts that the workers get must be at least this late, unless the store is believed.
     pub(crate) fn least_tip(&self) -> Tip {
-        self.head().confirmed.max(self.host.noted().unwrap_or_default())
+        match self.head() {
+            // A disk notes a change before it is confirmed, so it counts only while shard 0 cannot tell.
+            FactsHead { term: 0, confirmed, .. } => {
+                confirmed.max(self.host.noted().unwrap_or_default())
+            }
+            head => head.confirmed,
+        }
     }
 
     /// Gives the workers the mirror's confirmed facts. But players keep what they know, rather than learn
@@ -308,10 +314,16 @@ impl<H: Host> Service<H> {
         self.host.publish(Some(facts));
     }
 
-    /// The store has lost facts, or may have. Workers that have none let their players go on without.
-    pub(crate) fn end_first_wait(&self) {
+    /// The store has lost facts. Unless a peer can put any back, workers that have none let their players go on without.
+    pub(crate) async fn end_first_wait(&self) {
+        if !self.gate.lock().keeps_workers_waiting() {
+            return;
+        }
+        let best = self.best_holder(self.host.members()).await;
+        let may_come = best.is_some_and(|(theirs, _)| theirs > self.look(Mirror::tip));
         let mut gate = self.gate.lock();
-        if gate.last_passed().is_none() && !std::mem::replace(&mut gate.has_given_up, true) {
+        if !may_come && gate.keeps_workers_waiting() {
+            gate.has_given_up = true;
             self.host.publish(None);
         }
     }

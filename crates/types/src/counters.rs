@@ -137,7 +137,7 @@ pub enum MoveCause {
     Disk,
     /// It could not reach the coordinator.
     Coordinator,
-    /// It could not use the player store, and the others could.
+    /// It could not use the player store, or lacked the facts, and the others did not.
     Store,
     /// Its rules differ from those of other servers.
     Rules,

@@ -32,6 +32,7 @@ impl Load {
             condition,
             lacks_coordinator,
             lacks_date,
+            lacks_facts,
             store,
             is_patching,
             is_losing,
@@ -71,7 +72,8 @@ impl Load {
         match self.as_follower() {
             Rank::Aside if condition == Condition::DiskOnProbation => Rank::LastResort,
             Rank::Good if lacks_coordinator => Rank::Blind,
-            Rank::Good if lacks_store || lacks_date || is_patching || is_losing => Rank::Hampered,
+            Rank::Good if lacks_store || lacks_date || lacks_facts => Rank::Hampered,
+            Rank::Good if is_patching || is_losing => Rank::Hampered,
             rank => rank,
         }
     }

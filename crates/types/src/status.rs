@@ -99,6 +99,9 @@ pub struct Load {
     /// Whether it has no date, because too few of the servers' clocks agree.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_date: bool,
+    /// Whether it has yet to get the world's facts, and so serves no player.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_facts: bool,
     /// Whether an operator has drained it, and it holds no shard. It is then given none until it restarts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_drained: bool,
@@ -324,6 +327,8 @@ pub enum Condition {
     SlowDisk,
     /// It lacks the coordinator, and has not heard that the world is open again after a patch.
     StillClosed,
+    /// It has started, and has yet to get the world's facts, which another server has.
+    AwaitsFacts,
 }
 
 impl Condition {

@@ -31,6 +31,7 @@ pub fn describe(status: &ClusterStatus) -> String {
     lines.extend(status.coordinator_trouble.iter().map(|why| format!("Because {why}.")));
     lines.extend(status.servers.iter().filter_map(lateness));
     lines.extend(undated(&status.servers));
+    lines.extend(factless(&status.servers));
     lines.extend(store(&status.store));
     lines.extend(events(status.event_backlog()));
     lines.extend(contacts(
@@ -122,6 +123,13 @@ fn undated(servers: &[ServerStatus]) -> Option<String> {
     let ids = Vec::from_iter(undated.map(|it| it.member.id.0.to_string())).join(", ");
     (!ids.is_empty())
         .then(|| format!("Servers {ids} admit nobody and begin no era, because {NO_DATE}."))
+}
+
+fn factless(servers: &[ServerStatus]) -> Option<String> {
+    let waits = |load: &Load| load.lacks_facts && load.condition != Condition::Down;
+    let factless = servers.iter().filter(|it| it.loads.iter().any(waits));
+    let ids = Vec::from_iter(factless.map(|it| it.member.id.0.to_string())).join(", ");
+    (!ids.is_empty()).then(|| format!("Servers {ids} serve no player until they have the facts."))
 }
 
 fn too_few_shards(shards: usize, workers: usize) -> Option<String> {

@@ -21,6 +21,8 @@ const MAX_TOLD_BYTES: usize = 147;
 const SESSIONS_PRECISION: u32 = 32;
 /// Its lateness is news once that has changed by about half, and by so many steps.
 const LATENESS_PRECISION: u8 = 4;
+/// This flag of a load shares a byte with its condition.
+const LACKS_FACTS: u8 = 0x80;
 
 #[derive(Clone)]
 pub(super) struct Rumour {
@@ -236,7 +238,7 @@ fn flags<'a>(load: &'a mut Load, has: &'a mut [bool; 2]) -> [&'a mut bool; 16] {
 fn write_load(mut load: Load, out: &mut Vec<u8>) {
     let has = &mut [load.on_time_limit.is_some(), load.shard_limit.is_some()];
     out.put_u16(flags(&mut load, has).iter().rfold(0, |bits, it| bits << 1 | u16::from(**it)));
-    out.put_u8(load.condition as u8);
+    out.put_u8(load.condition as u8 | if load.lacks_facts { LACKS_FACTS } else { 0 });
     out.put_varint(load.sessions);
     out.put_varint(load.shards);
     out.put_varint(load.session_limit);
@@ -263,8 +265,10 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
     let (bits, mut load, mut has) = (reader.u16()?, Load::default(), [false; 2]);
     flags(&mut load, &mut has).into_iter().zip(0..).for_each(|(it, at)| *it = bits >> at & 1 == 1);
     let [is_limited, has_shard_limit] = has;
+    let condition = reader.u8()?;
     Ok(Load {
-        condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+        condition: Condition::from_repr(condition & !LACKS_FACTS).ok_or(Rejected::Malformed)?,
+        lacks_facts: condition & LACKS_FACTS != 0,
         sessions: reader.varint()?,
         shards: reader.varint()?,
         session_limit: reader.varint()?,

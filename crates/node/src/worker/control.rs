@@ -72,6 +72,7 @@ impl Control {
         }
         cx.vitals.store.review(now, cx.gossip.view());
         cx.vitals.hears_players = census.heard > 0;
+        cx.vitals.load.lacks_facts = cx.env.awaits_first_facts;
         let condition = self.fitness.judge(&cx.observations(), census);
         // Its successors must pull the end of each log, and the lost datagrams may be the large ones.
         if condition == Condition::LosingPackets {

@@ -6,11 +6,14 @@ use surefoot_game::{Game, Region, SessionId, Tick};
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::facts::{Fact, Facts};
 use surefoot_node::facts_head::FactsOffer;
+use surefoot_node::status::Condition;
+use surefoot_wire::ShardId;
 
 use crate::cluster::toy::{HAS_WORLD, TOY};
 use crate::cluster::{Cluster, SERVERS};
 use crate::damage::answer;
 use crate::eras::play_in_next_era;
+use crate::ranking::{load, replicas};
 
 /// Gives those servers the facts as of `position`: one with this revision, or none.
 fn tell(cluster: &mut Cluster, to: impl Fn(usize) -> bool, position: u64, revision: Option<u64>) {
@@ -124,4 +127,51 @@ fn after_a_stop_of_everything_shard_0_answers_for_the_head_before_its_players_st
     tell(&mut cluster, |_| true, 3, Some(3));
     play_in_next_era(&mut cluster);
     assert_eq!(confirmed(&cluster).1, Some(3));
+}
+
+/// Restarts every server without facts, and returns the one that then leads.
+fn restart_without_facts(cluster: &mut Cluster) -> usize {
+    let era = cluster.placement.1.era;
+    (0..SERVERS).for_each(|it| cluster.stop(it));
+    cluster.servers.iter_mut().for_each(|it| it.is_yet_to_read_facts = true);
+    (0..SERVERS).for_each(|it| cluster.start(it));
+    cluster.run_until(|it| it.placement.1.era > era && it.placement.1.claim.is_none());
+    cluster.run(5);
+    cluster.leader()
+}
+
+#[test]
+fn a_leader_without_facts_keeps_its_shard_only_until_another_server_has_them() {
+    let mut cluster = leader_ahead(Some(1), Some(2));
+    let leader = restart_without_facts(&mut cluster);
+    (0..3).for_each(|_| cluster.run(100));
+    let own = load(&cluster, leader);
+    assert_eq!((cluster.leader(), own.condition, own.lacks_facts), (leader, Condition::Fit, true));
+    let last_write = answer(&mut cluster, Request::LastWrite { shard: ShardId(0) });
+    assert!(matches!(last_write, Response::LastWrite(_)), "{last_write:?}");
+
+    tell(&mut cluster, |it| it != leader, 3, Some(3));
+    cluster.run(150);
+    assert_ne!(cluster.leader(), leader);
+    assert_eq!(load(&cluster, leader).condition, Condition::AwaitsFacts);
+    cluster.run_until(|it| confirmed(it).1 == Some(3));
+
+    tell(&mut cluster, |it| it == leader, 3, Some(3));
+    cluster.run(10);
+    assert_eq!(load(&cluster, leader).condition, Condition::Fit);
+}
+
+#[test]
+fn a_follower_without_facts_is_no_heir() {
+    for fault in [kill_leader, drain_leader] {
+        let mut cluster = leader_ahead(Some(1), Some(2));
+        let (leader, factless) = (cluster.leader(), replicas(&cluster)[1]);
+        cluster.stop(factless);
+        cluster.servers[factless].is_yet_to_read_facts = true;
+        cluster.start(factless);
+        (0..3).for_each(|_| cluster.run(100));
+        fault(&mut cluster);
+        cluster.run_until(|it| it.leader() != leader);
+        assert_ne!(cluster.leader(), factless);
+    }
 }

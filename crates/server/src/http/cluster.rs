@@ -41,6 +41,10 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
         if let Some(stall) = crate::hub::stalls::headline(&status.shards, &status.servers) {
             return Err(Refusal::unavailable(stall));
         }
+        let mut loads = status.servers.iter().flat_map(|it| &it.loads);
+        if loads.any(|it| it.lacks_facts && it.shards > 0 && it.condition != Condition::Down) {
+            return Err(Refusal::unavailable("shards wait for the world's facts: see the status"));
+        }
     }
     let reports = hub.reports().await.ok_or_else(Refusal::worker_is_silent)?;
     if let Some(link) =

@@ -281,6 +281,7 @@ impl Host for Machine {
     }
 
     fn publish(&self, facts: Option<Arc<Facts>>) {
+        self.scene.server(self.id).steps_without_facts = facts.is_none();
         let Some(facts) = facts else { return };
         let listing = listing_of(&facts);
         tracing::debug!("server {} publishes {} {listing:?}", self.id.0, facts.position);

@@ -118,6 +118,8 @@ struct Server {
     map: Map,
     heard: BTreeMap<ServerId, Time>,
     published: Option<Arc<Facts>>,
+    /// Whether its workers have been told not to wait for any.
+    steps_without_facts: bool,
     /// When it last had clients warned, and of which facts.
     forecast: Option<(Time, Arc<Facts>)>,
     /// The furthest that any of its earlier processes has held.
@@ -319,6 +321,7 @@ impl Scene {
         let mut server = self.server(id);
         server.had_held = server.has_held();
         (server.process, server.is_listening, server.published) = (None, false, None);
+        server.steps_without_facts = false;
     }
 
     fn now(&self) -> Time {

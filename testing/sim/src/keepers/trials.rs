@@ -9,9 +9,11 @@ use futures::future::{join, join_all};
 use surefoot_facts::{Answer, Edit, Mirror, Value, receipts};
 use surefoot_game::Region;
 use surefoot_node::facts::Facts;
+use surefoot_node::facts_head::Tip;
 use surefoot_node::map::ServerId;
 
 use super::judge::Verdict;
+use super::store::NAMES_IN_A_TRANSACTION;
 use super::{Scene, end_of};
 
 /// A server that has been paused hears the others' clocks within this.
@@ -45,7 +47,7 @@ impl Scene {
     pub async fn put_on_trial(self: &Rc<Self>) -> Verdict {
         self.settle().await?;
         self.must_put(self.any_server(), 1).await?;
-        let trial = self.rng.borrow_mut().within(0..7);
+        let trial = self.rng.borrow_mut().within(0..10);
         match trial {
             0 => self.pause_with_a_change().await,
             1 => self.slow_disks_down().await,
@@ -53,7 +55,10 @@ impl Scene {
             3 => self.read_with_broken_disks().await,
             4 => self.thaw_with_deposed_primary().await,
             5 => self.repeat_an_acceptance().await,
-            _ => self.put_as_shard_zero_dies().await,
+            6 => self.put_as_shard_zero_dies().await,
+            7 => self.start_with_a_later_note().await,
+            8 => self.start_in_doubt().await,
+            _ => self.start_on_a_torn_store().await,
         }
     }
 
@@ -191,5 +196,69 @@ impl Scene {
         };
         let (_, unaware) = join(self.put(others[0], put(0, 2), millis(13_000)), look).await;
         owed(unaware.is_none(), "door-waits-for-failover", unaware)
+    }
+
+    /// The servers that give their workers no facts.
+    fn factless(&self) -> Vec<ServerId> {
+        self.ids().into_iter().filter(|it| self.server(*it).published.is_none()).collect()
+    }
+
+    async fn accept_and_go_on(&self, bug: &'static str) -> Verdict {
+        let answer = self.ask(self.any_server(), async |it| it.accept_loss(vec![]).await).await;
+        owed(matches!(answer, Some(Ok(_))), bug, answer)?;
+        self.must_put(self.any_server(), 3).await?;
+        self.tasks.sleep(millis(1_000)).await;
+        owed(self.factless().is_empty(), bug, self.factless())
+    }
+
+    /// A server and the store die just after that server alone has noted a change.
+    async fn start_with_a_later_note(self: &Rc<Self>) -> Verdict {
+        let server = self.any_server();
+        self.tasks.sleep(millis(500)).await;
+        let held = self.server(server).has_held().expect("a change has just been confirmed");
+        self.store.borrow_mut().outages += 1;
+        self.end(server);
+        self.server(server).noted = Some(Tip { position: held.position + 1, ..held });
+        self.start(server).await;
+        self.tasks.sleep(millis(4_000)).await;
+        owed(self.factless().is_empty(), "noted-server-serves-nobody", self.factless())
+    }
+
+    /// Everything crashes during a change, and too few disks can say that the store has lost nothing.
+    async fn start_in_doubt(self: &Rc<Self>) -> Verdict {
+        let bug = "doubt-frees-factless-steps";
+        self.ids().into_iter().for_each(|it| self.server(it).disk_failures += 1);
+        self.put(self.any_server(), put(0, 2), millis(13_000)).await;
+        for id in self.ids() {
+            self.crash(id);
+            self.server(id).disk_failures -= 1;
+            self.server(id).noted.take_if(|_| id.0 < 2);
+        }
+        self.restart_store(None).await;
+        join_all(self.ids().into_iter().map(|it| self.start(it))).await;
+        self.salvage_shard();
+        self.tasks.sleep(millis(4_000)).await;
+        let freed = self.ids().into_iter().find(|it| self.server(*it).steps_without_facts);
+        owed(freed.is_none(), bug, freed)?;
+        self.accept_and_go_on(bug).await
+    }
+
+    /// The store has gone back, and the merge that should mend it ends after one transaction.
+    async fn start_on_a_torn_store(self: &Rc<Self>) -> Verdict {
+        let (bug, copy) = ("torn-facts-stop-world", self.store.borrow().log.clone());
+        let doors = (1..=2 * NAMES_IN_A_TRANSACTION).flat_map(|door| put(door, 1)).collect();
+        let answer = self.put(self.any_server(), doors, millis(13_000)).await;
+        owed(matches!(answer, Some(Ok(()))), "a stall", answer)?;
+        self.ids().into_iter().for_each(|it| self.end(it));
+        let mut later = self.store.borrow().log.mirror();
+        self.restart_store(Some(copy)).await;
+        self.store.borrow().log.catch_up(&mut later);
+        let first = later.replacement(1, NAMES_IN_A_TRANSACTION).remove(0);
+        assert!(self.store.borrow_mut().log.append(first));
+        join_all(self.ids().into_iter().map(|it| self.start(it))).await;
+        self.tasks.sleep(millis(5_000)).await;
+        let waiting = self.ids().into_iter().find(|it| !self.server(*it).steps_without_facts);
+        owed(waiting.is_none(), bug, waiting)?;
+        self.accept_and_go_on(bug).await
     }
 }

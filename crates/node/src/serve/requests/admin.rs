@@ -36,8 +36,10 @@ fn must_wait<G: Game>(serving: &Serving<G>, request: &Request) -> bool {
         );
     match request {
         _ if is_awaited => false,
-        // The facts that its players wait for may need this very answer.
-        Request::FactsHead(_) => serving.takes_no_entries(),
+        // The facts that its players wait for may need these very answers, or an operator's word that does.
+        Request::FactsHead(_) | Request::Era { .. } | Request::LastWrite { .. } => {
+            serving.takes_no_entries()
+        }
         _ => serving.is_stalled(),
     }
 }
