@@ -12,6 +12,11 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | --- | --- |
 | [`event-wiped-unheard`](event-wiped-unheard.md) | An event that the server does not hear is lost to a reset in the same call |
 | [`facts-go-back`](facts-go-back.md) | An old store and old disks take facts back with no report |
+| [`loss-drops-rescued-events`](loss-drops-rescued-events.md) | An accepted loss discards the events that were carried into a cluster |
+| [`acknowledged-events-return`](acknowledged-events-return.md) | Rescued events come again at a later adoption |
+| [`paused-leader-takes-late-command`](paused-leader-takes-late-command.md) | A paused leader that nobody could depose takes an expired command |
+| [`restore-drops-held-key`](restore-drops-held-key.md) | A restore forgets that a command's key is held |
+| [`clocks-revive-expired-command`](clocks-revive-expired-command.md) | After clocks go back, a command that had expired is taken |
 | [`busy-player-forgets-key`](busy-player-forgets-key.md) | A late copy of a command is applied again |
 | [`many-kicks-forget-key`](many-kicks-forget-key.md) | A late copy of a kick acts again |
 | [`new-cluster-reuses-keys`](new-cluster-reuses-keys.md) | A new cluster's events can have the keys of the old cluster's |
@@ -34,6 +39,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`partial-views-keep-ghosts`](partial-views-keep-ghosts.md) | Players who have gone are drawn for as long as views are partial |
 | [`withholders-slow-time`](withholders-slow-time.md) | Clients can slow the time of a congested worker |
 | [`stance-fells-neighbours`](stance-fells-neighbours.md) | One player's body ends a server for each of its neighbours |
+| [`fast-clock-and-cut-bar-tokens`](fast-clock-and-cut-bar-tokens.md) | One fast clock and one cut link stop tokens and kicks |
+| [`stuck-batches-bar-others`](stuck-batches-bar-others.md) | Batches that wait for the store hold up those for online players |
 | [`xdp-answers-from-elsewhere`](xdp-answers-from-elsewhere.md) | With AF_XDP on a second card, replies leave from the wrong address |
 | [`bond-failover-bars-logins`](bond-failover-bars-logins.md) | Every server calls itself deaf while play goes on |
 | [`xdp-lags-behind-routes`](xdp-lags-behind-routes.md) | AF_XDP follows a new router late on a machine with many routes |
@@ -53,6 +60,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`refused-with-three-followers`](refused-with-three-followers.md) | A quick ramp of logins is refused while there is room |
 | [`far-players-pause-long`](far-players-pause-long.md) | At a round trip near 2 s, a crash pauses a player for 5 s |
 | [`fillers-keep-dead-port`](fillers-keep-dead-port.md) | A client keeps a port that is dead on the way up |
+| [`hold-outlasts-deadline`](hold-outlasts-deadline.md) | A player's keys are held for longer than their deadlines |
 | [`far-mount-not-offered`](far-mount-not-offered.md) | A rider falls off a mount that is teleported far away |
 | [`stack-flickers`](stack-flickers.md) | Players on one spot flicker in a view |
 | [`first-priority-comes-late`](first-priority-comes-late.md) | A view server's first priority is noticed late |
@@ -149,8 +157,12 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`hockey-misleads`](hockey-misleads.md) | Hockey's page draws shoves that were not made, and explains nothing |
 | [`phone-hides-figures`](phone-hides-figures.md) | In a small window, Skyreach's panels cover each other |
 | [`stale-words-after-restart`](stale-words-after-restart.md) | Skyreach's page keeps a message that is no longer true |
+| [`ghosts-held-for-good`](ghosts-held-for-good.md) | A player who stops being solid keeps its last offer for ever |
+| [`joiners-doubt-facts`](joiners-doubt-facts.md) | Servers that join during an upgrade count as having lost their disks |
 | [`offers-unsent`](offers-unsent.md) | With contact, the lab passed runs whose replay had failed |
 | [`patch-after-moves`](patch-after-moves.md) | A patch sets spare replicas aside as unreadable |
+| [`paused-server-gives-up-facts`](paused-server-gives-up-facts.md) | A paused server accepts a loss of facts after its deadline |
+| [`reader-lacks-shard-zero`](reader-lacks-shard-zero.md) | A server that is cut off from shard 0 refuses reads of confirmed facts |
 | [`stall-opens-walls`](stall-opens-walls.md) | A leader takes its own stall for the end of the view servers |
 | [`stalled-disk-hoards-threads`](stalled-disk-hoards-threads.md) | A stalled disk blocks a thread for each change of facts |
 | [`stop-at-switch-crashes`](stop-at-switch-crashes.md) | SIGTERM during a patch's switch counts as a crash |

@@ -310,8 +310,13 @@ async fn refuse_late(host: &impl Host, changes: &mut Vec<Change>, head: Head, un
     let reached = head.position / 1_000 + CLOCK_SKEW.as_millis() as u64;
     let is_before = |it: &Change, date| it.way.expires_unix_ms.is_some_and(|it| it < date);
     let (mut today, mut latest) = (unix_ms, unix_ms);
-    if changes.iter().any(|it| is_before(it, reached)) {
+    // An old copy's log ends early, and to accept its loss gives up the later changes that it lacks.
+    let is_word = |it: &Change| it.way.accepts_loss && it.way.expires_unix_ms.is_some();
+    if changes.iter().any(|it| is_before(it, reached) || is_word(it)) {
         let confirmed = host.confirmed_unix_ms().await;
+        for word in changes.extract_if(.., |it| confirmed.is_none() && is_word(it)) {
+            word.reply.send(Err(Refusal::unavailable("too few servers confirm the date"))).ok();
+        }
         (today, latest) = confirmed.map_or((today, today.max(reached)), |it| (it, it));
     }
     for late in changes.extract_if(.., |it| is_before(it, latest)) {

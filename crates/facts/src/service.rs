@@ -1,12 +1,14 @@
 //! What a server's API asks of the facts, and the state that its tasks share.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
+use futures::future::select;
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -208,9 +210,14 @@ impl<H: Host> Service<H> {
         look: impl FnOnce(&Mirror) -> T + Send + 'static,
     ) -> Answer<T> {
         let (seen, tip) = self.read_store(|mirror| (look(mirror), mirror.tip())).await?;
-        if !self.gate.lock().is_confirmed(tip) {
-            self.confirm(tip).await?;
-        }
+        // A server that is cut off from shard 0 hears of the confirmation from the others.
+        let heard = async {
+            while !self.gate.lock().is_confirmed(tip) {
+                self.host.sleep(crate::turns::POLL_EVERY).await;
+            }
+            Ok(())
+        };
+        select(pin!(heard), pin!(self.confirm(tip))).await.factor_first().0?;
         Ok(seen)
     }
 

@@ -2,7 +2,7 @@
 
 use surefoot_game::{Fence, FenceSide, Offer, OfferedBody, WorldTime};
 
-use crate::cluster::toy::{HAS_CONTACT, HAS_WORLD};
+use crate::cluster::toy::{HAS_CONTACT, HAS_WORLD, IS_SOLID};
 use crate::cluster::{Cluster, Server};
 use crate::slowed_time::slowed;
 
@@ -84,6 +84,7 @@ fn feed(cluster: &mut Cluster) {
 /// A shard whose reads are slow gets no offers, though its view servers are well.
 #[test]
 fn a_fence_holds_for_as_long_as_view_servers_ask_for_frames_and_no_longer() {
+    IS_SOLID.set(true);
     let mut cluster = with_contact(Cluster::playing);
     let (tick, unfenced) = steps(&cluster);
     for _ in 0..200 {
@@ -98,6 +99,7 @@ fn a_fence_holds_for_as_long_as_view_servers_ask_for_frames_and_no_longer() {
 
 #[test]
 fn a_freeze_of_all_servers_is_not_taken_for_the_end_of_the_view_servers() {
+    IS_SOLID.set(true);
     let mut cluster = with_contact(Cluster::playing);
     feed(&mut cluster);
     cluster.run(1);
@@ -107,4 +109,15 @@ fn a_freeze_of_all_servers_is_not_taken_for_the_end_of_the_view_servers() {
     cluster.servers.iter_mut().zip(frozen).for_each(|(it, worker)| it.worker = worker);
     cluster.run_until(|it| steps(it).0 > tick + 180);
     assert_eq!(steps(&cluster).1, unfenced);
+}
+
+#[test]
+fn a_player_who_is_no_longer_solid_is_not_held_by_its_last_offer() {
+    let mut cluster = with_contact(Cluster::playing);
+    let (_, unfenced) = steps(&cluster);
+    for _ in 0..40 {
+        feed(&mut cluster);
+        cluster.run(5);
+    }
+    assert_ne!(steps(&cluster).1, unfenced);
 }

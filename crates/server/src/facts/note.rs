@@ -53,6 +53,12 @@ impl Note {
         // A server that has never run has forgotten nothing.
         if hub.me.incarnation.0 == 1 && hub.new_formats.are_allowed() {
             note.raise(Tip::default(), false);
+        } else if hub.me.incarnation.0 == 1 && note.tip().is_none() {
+            // In the form that the release before can read too.
+            match replace(&note.file, b"0\n") {
+                Ok(()) => *note.tip.lock() = Some(Tip::default()),
+                Err(why) => tracing::warn!("cannot write {}: {why}", note.file.display()),
+            }
         }
         note
     }

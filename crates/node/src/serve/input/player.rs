@@ -86,11 +86,17 @@ impl<G: Game> Player<'_, G> {
     /// jump of the player's time, a long failover, or reads that are too slow for offers would free it of any fence.
     fn renew_offer(&mut self) {
         let (session, env) = (&*self.stepper.session, &self.cx.env);
+        // One who is no longer solid may never be made another offer.
+        let is_solid = || {
+            let body = env.guard.run(session.id, Call::Position, || env.game.body(&session.state));
+            body.is_ok_and(|it| it.is_some())
+        };
         if let Some(last) = session.offers.all().last().filter(|it| it.offer.fence.is_some())
             && let Some((time, next_step)) = self.stepper.times(env)
             && (time..next_step).contains(&(last.date + OFFER_LIFE_TICKS))
             && session.playing
-            && (env.has_view_servers || env.now - self.local.offered_at < OFFERS_CEASE_AFTER)
+            && (env.now - self.local.offered_at < OFFERS_CEASE_AFTER
+                || env.has_view_servers && is_solid())
             && session.offers.all().len() < MOST_HELD
         {
             let (dated, mut bytes) = (session.offers.date(last.offer.clone(), next_step), vec![]);
