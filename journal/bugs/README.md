@@ -157,16 +157,21 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`hockey-misleads`](hockey-misleads.md) | Hockey's page draws shoves that were not made, and explains nothing |
 | [`phone-hides-figures`](phone-hides-figures.md) | In a small window, Skyreach's panels cover each other |
 | [`stale-words-after-restart`](stale-words-after-restart.md) | Skyreach's page keeps a message that is no longer true |
+| [`doubt-frees-factless-steps`](doubt-frees-factless-steps.md) | In a mere doubt, players step without facts |
+| [`factless-server-takes-shards`](factless-server-takes-shards.md) | A server without facts takes shards, and serves nobody |
 | [`ghosts-held-for-good`](ghosts-held-for-good.md) | A player who stops being solid keeps its last offer for ever |
 | [`joiners-doubt-facts`](joiners-doubt-facts.md) | Servers that join during an upgrade count as having lost their disks |
+| [`noted-server-serves-nobody`](noted-server-serves-nobody.md) | A server refuses its peers' facts for a change that only it has noted |
 | [`offers-unsent`](offers-unsent.md) | With contact, the lab passed runs whose replay had failed |
 | [`patch-after-moves`](patch-after-moves.md) | A patch sets spare replicas aside as unreadable |
 | [`paused-server-gives-up-facts`](paused-server-gives-up-facts.md) | A paused server accepts a loss of facts after its deadline |
 | [`reader-lacks-shard-zero`](reader-lacks-shard-zero.md) | A server that is cut off from shard 0 refuses reads of confirmed facts |
+| [`second-backup-loses-events`](second-backup-loses-events.md) | A second restore gave none of its events, and counted none |
 | [`stall-opens-walls`](stall-opens-walls.md) | A leader takes its own stall for the end of the view servers |
 | [`stalled-disk-hoards-threads`](stalled-disk-hoards-threads.md) | A stalled disk blocks a thread for each change of facts |
 | [`stop-at-switch-crashes`](stop-at-switch-crashes.md) | SIGTERM during a patch's switch counts as a crash |
 | [`stored-fences-misread`](stored-fences-misread.md) | The offers on the disks of `04a29ea8` are misread |
+| [`torn-facts-stop-world`](torn-facts-stop-world.md) | On half replaced facts nobody plays, and no command ends that |
 
 ## Found from `9f52cbd2` until then
 

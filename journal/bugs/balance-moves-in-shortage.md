@@ -15,7 +15,10 @@ Once a worker that was later than the others shed its shards 14.7 s in. The othe
 
 In seed 263, the shard moved for balance 1.02 s into a quota of 98%, which no worker had felt yet. The judge allows 1 s. Seed 747 is not traced.
 
-No cure has been tried. A worker cannot know of a shortage before it has felt it, so the judge may be what is wrong.
+One way is mended. In seed 54, a worker ejected itself 1.8 s into a shortage of network, since three of the four others were still calm. One that is short of network now waits until it has been late for 3 s, unless all others are calm.
+So a bad link's players move up to 3 s later while another server is busy.
+
+No cure has been tried for the moves of balance. A worker cannot know of a shortage before it has felt it, so the judge may be what is wrong.
 
 ## Test
 

@@ -142,9 +142,13 @@ impl OnTimeLimit {
         self.is_held_back = self.is_late_alone && !others_have_room;
         // The others need what room this worker has, and will not be calm until they get it.
         let is_needed = view.is_overloaded() || view.is_full() && !self.is_late_alone;
+        // If a second server is short too, the rest may only have yet to feel it.
+        let may_be_shared = is_short_of_network
+            && !view.is_all_calm()
+            && !self.has_been_late_for(now, BURST_ENDS_WITHIN);
         match wanted {
             _ if is_needed => _ = self.limit.take_if(|_| !is_late_now),
-            Some(limit) if others_have_room => self.lower(now, limit, view),
+            Some(limit) if others_have_room && !may_be_shared => self.lower(now, limit, view),
             Some(_) => {}
             None if now - self.comfortable_at > BURST_ENDS_WITHIN => {
                 self.limit = self.limit.min(Some(affordable.max(1)));
