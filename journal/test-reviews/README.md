@@ -63,4 +63,5 @@ A test that is wrong may be replaced only by one as strict. Each page says which
 | [A thirty-ninth check](thirty-ninth-check.md) | What changed with contact, riding, whole digests and noisy fleets. The checker excuses too much in games with contact, and three promises say more than was shown |
 | [A fortieth check](fortieth-check.md) | What changed with the fence, the witness's deletion, one kit of scripts and the manual's rewrite. The judge of N2 excuses too much in a crowd, and C1 says more than was shown |
 | [A forty-first check](forty-first-check.md) | What changed with the mends of upgrades, late requests, slowed time, slow disks and carried events. One change of the product dodges a failure that was not traced |
+| [A forty-second check](forty-second-check.md) | What changed with the mends of second backups and of first facts, and what those mends leave, by reading |
 | [Where the witness's checks are now](witness.md) | Each judge, client and fault of the second checker that was deleted, and the four things that have no successor |
