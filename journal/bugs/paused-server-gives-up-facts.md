@@ -13,7 +13,8 @@ Mended. A tester, a model, found it on the real programs of `171cc0d4`, and the 
 
 ## The fix
 
-`refuse_late` confirms the date for every change that accepts a loss, and refuses one if too few servers answer.
+`refuse_late` confirms the date for every change that accepts a loss while the facts are in doubt, and refuses one if too few servers answer.
+The first try did so with no doubt too, and failed `an_acceptance_with_no_edits_needs_no_other_server`.
 
 ## Test
 

@@ -240,7 +240,7 @@ impl Keeper {
     ) -> Result<()> {
         let (head, unix_ms) = (facts.look(Mirror::head), facts.host.unix_ms().await?);
         // However long this machine then stalls, the commit fails if any later change has been made.
-        let today = refuse_late(&facts.host, changes, head, unix_ms).await;
+        let today = refuse_late(&facts.host, changes, (head, standing), unix_ms).await;
         let (append, verdicts) = draft(facts, changes, standing, today)?;
         if append.expected != head {
             // A loan has come meanwhile.
@@ -306,12 +306,19 @@ impl Standing {
 /// The server's own date may have stood still. But positions are dates, so a log that ends well before a
 /// deadline has no change from after it. Any other needs the word of the peers, since it may also have been
 /// written while most clocks were ahead.
-async fn refuse_late(host: &impl Host, changes: &mut Vec<Change>, head: Head, unix_ms: u64) -> u64 {
+async fn refuse_late(
+    host: &impl Host,
+    changes: &mut Vec<Change>,
+    (head, standing): (Head, Standing),
+    unix_ms: u64,
+) -> u64 {
     let reached = head.position / 1_000 + CLOCK_SKEW.as_millis() as u64;
     let is_before = |it: &Change, date| it.way.expires_unix_ms.is_some_and(|it| it < date);
     let (mut today, mut latest) = (unix_ms, unix_ms);
     // An old copy's log ends early, and to accept its loss gives up the later changes that it lacks.
-    let is_word = |it: &Change| it.way.accepts_loss && it.way.expires_unix_ms.is_some();
+    let is_doubted = matches!(standing, Standing::Doubted(..));
+    let is_word =
+        |it: &Change| is_doubted && it.way.accepts_loss && it.way.expires_unix_ms.is_some();
     if changes.iter().any(|it| is_before(it, reached) || is_word(it)) {
         let confirmed = host.confirmed_unix_ms().await;
         for word in changes.extract_if(.., |it| confirmed.is_none() && is_word(it)) {

@@ -231,11 +231,13 @@ fn player_whose_replay_crashes(rig: &mut Rig) -> SessionId {
             player.seen().tick >= goal || matches!(player.seen().status, Status::Ended(_))
         });
         rig.kill(owner);
+        // If a follower's replay has crashed already, the owner has kept the state, and nothing needs a replay.
+        let has_state = rig.log(owner).contains(&format!("a player session={session} cause"));
         std::fs::remove_file(mended).unwrap();
         rig.start(owner);
         supervise(rig, |admin| admin.quarantine().is_ok());
         let is_it = |it: &Incident| it.session == session && it.call == Call::Replay;
-        if rig.admin(0).quarantine().unwrap().iter().any(is_it) {
+        if !has_state && rig.admin(0).quarantine().unwrap().iter().any(is_it) {
             return session;
         }
     }
