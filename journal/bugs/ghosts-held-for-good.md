@@ -20,7 +20,7 @@ An offer is renewed for the view servers' sake only while the player has a body.
 
 ## Test
 
-`a_player_who_is_no_longer_solid_is_not_held_by_its_last_offer`, in `node/tests/behaviour/fences.rs`.
+`a_player_who_is_no_longer_solid_is_not_held_by_its_last_offer`, in `node/tests/behaviour/fences.rs`. The tester's script held none of 12 in one run with the fix.
 
 ## Cost
 

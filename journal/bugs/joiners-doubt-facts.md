@@ -19,7 +19,7 @@ A server that first starts while the world is closed writes its note at once, in
 
 ## Test
 
-None. The tester's script needs the programs of `5205a21d`.
+None. The tester's script needs the programs of `5205a21d`. It was right in one run with the fix.
 
 ## Cost
 

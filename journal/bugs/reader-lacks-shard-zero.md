@@ -17,7 +17,7 @@ A read also ends as soon as the gate knows that its tip is confirmed.
 
 ## Test
 
-None. The tester's script judges by time, so it is not in CI.
+None. The tester's script judges by time, so it is not in CI. In one run each, 111 of 341 reads failed before, and none of 354 after.
 
 ## Cost
 

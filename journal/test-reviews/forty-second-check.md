@@ -44,3 +44,7 @@ It found no crash, and no new way to lose confirmed data. The worst come first.
 | The runner's settings | Only order and cores changed, and no retry or limit |
 | `LIST.md` | It now has the words of C1 |
 | The lab's look for contact | It gives the same answer |
+
+## Changed since
+
+No second reader has seen this. `player_whose_replay_crashes` now takes another player if a follower's replay crashed while the owner was still alive. The owner then keeps the state, so the release needs no replay and rightly succeeds. That failed `a_release_whose_replay_crashes_ends_one_server_and_with_a_loss_accepted_none` once. Its assertions are the same.
