@@ -1,6 +1,6 @@
 # `late-server-keeps-shards`: a slow server in a nearly full fleet could not be drained
 
-Mended. Every other reason to give shards away outranks a limit for lateness. The tester's case has not been run again on real processes.
+Mended. Every other reason to give shards away outranks a limit for lateness. The tester's script was right in one run with the fix.
 
 A tester, a model, found it with real processes, in 7 runs of 14. `surefoot drain` failed, and SIGTERM handed nothing over for 20 s.
 

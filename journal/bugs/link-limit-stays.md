@@ -1,6 +1,6 @@
 # `link-limit-stays`: after two short queues, logins stayed closed for good
 
-Mended. A fleet that is not calm delays the end of a link's limit, and no longer prevents it. The tester's case has not been run again on real processes.
+Mended. A fleet that is not calm delays the end of a link's limit, and no longer prevents it. The tester's script was right in one run with the fix.
 
 A tester, a model, found it with real processes. One server of three shared its core. 40 s after the links were whole, servers that were 15% busy admitted 19 players each. That breaks T5.
 

@@ -1,6 +1,6 @@
 # `recovered-server-stays-empty`: a server that had recovered stayed empty beside full ones
 
-Mended. A worker that is on time again is held back by nothing once half of the others are full. The tester's case has not been run again on real processes.
+Mended. A worker that is on time again is held back by nothing once half of the others are full. The tester's script could not tell in two runs, since the stalling server was not emptied within 22 s. The others were 66 to 77% busy. In one run of `ee824dc8` they were under 60%, and it was emptied in 4 s. That difference is not traced.
 
 A tester, a model, found it with real processes. One server stalled for a few seconds, and another then crashed. The first stayed 10% busy for two minutes, while the rest were 99% busy and a third of inputs were late. That breaks T3 and T7.
 

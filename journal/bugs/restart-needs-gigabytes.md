@@ -1,6 +1,6 @@
 # `restart-needs-gigabytes`: a restart took four times the memory of play
 
-Mended. A start reads one shard's log at a time. The tester's case has not been run again on real processes.
+Mended. A start reads one shard's log at a time. The tester's script was right in one run with the fix.
 
 A tester, a model, found it with real processes. A server of Heavy with two workers took 1.1 to 1.3 GB as it started, where play took 328 MB at most. The manual asks for 400 MB to spare.
 
